@@ -6,6 +6,7 @@
 #include "cluster/data_directory.h"
 #include "cluster/metadata.h"
 #include "cluster/record_file.h"
+#include "graph/changes/change_messages.h"
 #include "graph/shard/commands.h"
 #include "kv/key_value_service.h"
 #include "kv/persistence/shard_scanner.h"
@@ -27,7 +28,7 @@ class ReplicaPrinter {
       print_key("key", key, value.substr(kv::value_marker_size_bytes));
     }
     if (key.front() != graph::key_space_prefix || graph::is_tombstone_key(key) ||
-        graph::is_add_record_key(key)) {
+        graph::is_add_record_key(key) || graph::find_stored_partition(key)) {
       return;
     }
     const auto section = graph::Section::from_key(key);
@@ -59,6 +60,7 @@ class ReplicaPrinter {
     kv::parse_commands(payload.body, commands);
     const bool is_legacy = payload.kind == kv::PayloadKind::LegacyCommands;
     for (const std::string_view command : commands) {
+      if (!is_legacy && kv::is_change_message(command)) continue;
       if (range_.start.front() == graph::key_space_prefix) {
         is_legacy ? print_legacy_edge_command(command) : print_edge_command(command);
       } else if (range_.start.front() == kv::user_key_prefix) {
@@ -82,7 +84,8 @@ class ReplicaPrinter {
   }
 
   static void print_key_command(std::string_view bytes) {
-    const auto [header, key, value, predecessor] = kv::KeyValueCommand::parse_command(bytes);
+    const auto [header, key, value, predecessor, fields] =
+        kv::KeyValueCommand::parse_command(bytes);
     if (header.action == kv::KeyValueAction::Delete) print_key("delete", key, "");
     if (header.action == kv::KeyValueAction::Put) {
       print_key("put", key, value.substr(kv::value_marker_size_bytes));
@@ -111,7 +114,7 @@ class ReplicaPrinter {
       for (size_t index = 0; index < header.edge_count; ++index) {
         print_write(header.operation == Add || header.operation == RepairAdd, header.type,
                     command.get_edge(index).record,
-                    kv::parse_fields(command.get_fields()).value_or(""));
+                    kv::parse_fields(command.get_fields()).properties.value_or(""));
       }
     } else if (kind == graph::CommandKind::Commit) {
       const graph::CommitCommand command(bytes);

@@ -208,7 +208,8 @@ TEST_P(EdgeProtocolTest, CompletesWriteWhenClusterTimeJumpsPastItsExpiry) {
 TEST_P(EdgeProtocolTest, DoesNotRenewExpiryOfWriteWhoseSenderWasSuspended) {
   const rpc::Uptime uptime(simulation.get_elapsed_time() + network.cluster_time_offset);
   PendingResult<bool> result;
-  draw_service().add_edge(edge, time_ms, {}, {get_deadline(), uptime + 5s}, store_result(result));
+  draw_service().add_edge(edge, time_ms, {}, kv::WriteDeadline(get_deadline(), uptime + 5s),
+                          store_result(result));
   network.cluster_time_offset += 15s;
   EXPECT_TRUE(absl::IsUnavailable(wait_for_result(result).status()));
   expect_edge_time(edge, std::nullopt);

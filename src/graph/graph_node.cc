@@ -2,6 +2,7 @@
 
 #include "graph/service/reactor_service.h"
 #include "graph/shard/graph_state_machine.h"
+#include "kv/key_value_state_machine.h"
 
 namespace hivegraph::graph {
 
@@ -31,6 +32,16 @@ kv::StateMachineFactory GraphNode::get_state_machine_factory() {
   };
 }
 
+kv::StateMachineFactory GraphNode::get_key_value_factory() {
+  return [this](kv::Shard& shard) {
+    const ReactorState& state = reactors_.at(shard.get_reactor().get_index());
+    return kv::create_recording_state_machine(
+        shard, std::make_unique<ShardChanges>(
+                   shard, state.leader_context,
+                   std::shared_ptr<size_t>(state.memory, &state.memory->outbox_bytes)));
+  };
+}
+
 GraphService& GraphNode::create_service(Reactor& reactor, kv::Router& router,
                                         rpc::Endpoint& endpoint) {
   ReactorState& state = reactors_.at(reactor.get_index());
@@ -55,6 +66,7 @@ std::vector<std::string> get_initial_split_keys(size_t shard_count) {
 }
 
 std::string get_spread_group(const KeyRange& range) {
+  if (find_stored_partition(range.start)) return "changes";
   if (range.start.size() != position_key_size_bytes) return {};
   return range.start.substr(0, section_key_size_bytes);
 }

@@ -24,6 +24,9 @@ class GraphNode {
   // For the key space `key_space_prefix`.
   kv::StateMachineFactory get_state_machine_factory();
 
+  // For the key space kv::user_key_prefix, whose shards take part in the change stream.
+  kv::StateMachineFactory get_key_value_factory();
+
   // Call it once for each reactor, before a replica of that reactor serves.
   GraphService& create_service(Reactor& reactor, kv::Router& router, rpc::Endpoint& endpoint);
   GraphService& get_service(size_t reactor_index);
@@ -39,7 +42,8 @@ class GraphNode {
 std::vector<std::string> get_initial_split_keys(size_t shard_count);
 
 // Identifies the list or edge index inside which `range` starts, so that its sub-partitions can be
-// placed on different nodes. Returns an empty string if `range` starts between lists.
+// placed on different nodes. The partitions of the change stream are such a group too. Returns an
+// empty string if `range` starts between lists.
 std::string get_spread_group(const KeyRange& range);
 
 }  // namespace hivegraph::graph

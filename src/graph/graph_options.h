@@ -36,6 +36,10 @@ struct GraphOptions {
   // After a commit has been unanswered for this long, no intent is logged for its shard.
   Duration stalled_commit_timeout = 250ms;
 
+  // The change stream ships about this many bytes at once, and stores rows of about this size.
+  size_t change_shipment_bytes = 512 * kibibyte;
+  size_t change_segment_bytes = 32 * kibibyte;
+
   // A list is hot on a reactor that reads it at this rate, and its reads are then coalesced.
   // In a cluster of over 18 reactors the rate is up to 27 times lower.
   uint32_t hot_reads_per_second = 2000;

@@ -12,7 +12,7 @@
 #include "graph/loss.h"
 #include "graph/types.h"
 #include "kv/reply_credit.h"
-#include "kv/write_deadline.h"
+#include "kv/write_options.h"
 
 namespace hivegraph::graph {
 
@@ -156,17 +156,17 @@ class GraphService {
   // Returns whether the edge was created. If it exists, `properties` (when given) replace its
   // properties and `time_ms` is ignored. A write never takes effect after its deadline.
   virtual void add_edge(const EdgeId& edge, uint64_t time_ms,
-                        std::optional<std::string_view> properties, kv::WriteDeadline deadline,
+                        std::optional<std::string_view> properties, const kv::WriteOptions& options,
                         ResultCallback<bool> on_done) = 0;
 
   // Returns whether the edge existed.
-  virtual void remove_edge(const EdgeId& edge, kv::WriteDeadline deadline,
+  virtual void remove_edge(const EdgeId& edge, const kv::WriteOptions& options,
                            ResultCallback<bool> on_done) = 0;
 
   // Adds edges at bulk priority and returns how many were created. Of duplicates the first wins.
   // After Unknown any subset may have been added, each edge in both directions or neither.
-  virtual void add_edges(EdgeType type, std::span<const BulkEdge> edges, kv::WriteDeadline deadline,
-                         ResultCallback<uint64_t> on_done) = 0;
+  virtual void add_edges(EdgeType type, std::span<const BulkEdge> edges,
+                         const kv::WriteOptions& options, ResultCallback<uint64_t> on_done) = 0;
 
   // `credit_bytes`, which must be positive, is for the properties. See kv/reply_credit.h.
   virtual void get_edge(const EdgeId& edge, size_t credit_bytes, MonotonicTime deadline,
@@ -223,7 +223,8 @@ class GraphService {
   // Makes the index entry of `edge` and its two links with `time_ms` agree, even in a range that
   // refuses other writes. Restore and FollowIndex change no edge whose copies agree.
   virtual void repair_edge(const EdgeId& edge, uint64_t time_ms, RepairAction action,
-                           kv::WriteDeadline deadline, Callback<const absl::Status&> on_done) = 0;
+                           const kv::WriteOptions& options,
+                           Callback<const absl::Status&> on_done) = 0;
   virtual void read_integrity(const EdgeId& edge, uint64_t time_ms, MonotonicTime deadline,
                               ResultCallback<EdgeIntegrity> on_done) = 0;
 

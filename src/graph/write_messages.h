@@ -82,7 +82,8 @@ struct WriteHeader {
   uint8_t is_restore : 1 = 0;  // See IntentRecord.
   // The add or removal of a repair. Such a removal applies only to an edge with its record's time.
   uint8_t overrides_loss : 1 = 0;
-  uint8_t reserved : 3 = 0;
+  uint8_t has_origin : 1 = 0;  // Only a Begin can have one.
+  uint8_t reserved : 2 = 0;
   EdgeType type{};
   uint32_t edge_count = 0;
   // For Begin, `sender` and `version` + EdgeRecord::ordinal are the request ID of an edge.
@@ -108,7 +109,7 @@ struct EdgeRecord {
   }
 };
 
-// A view of a header, its edge records and the properties, in that order.
+// A view of a header, its edge records, the origin after its 8-bit size, and the properties.
 class WriteCommand {
  public:
   explicit WriteCommand(std::string_view bytes)
@@ -121,11 +122,19 @@ class WriteCommand {
   EdgeRecord get_record(size_t index) const {
     return load_value<EdgeRecord>(&body_[index * sizeof(EdgeRecord)]);
   }
+  std::string_view get_origin() const {
+    const std::string_view suffix = get_suffix();
+    return header_.has_origin != 0 ? suffix.substr(1, static_cast<uint8_t>(suffix.front())) : "";
+  }
   std::string_view get_properties() const {
-    return body_.substr(header_.edge_count * sizeof(EdgeRecord));
+    return get_suffix().substr(header_.has_origin + get_origin().size());
   }
 
  private:
+  std::string_view get_suffix() const {
+    return body_.substr(header_.edge_count * sizeof(EdgeRecord));
+  }
+
   WriteHeader header_;
   std::string_view body_;
 };

@@ -12,12 +12,22 @@ namespace hivegraph::kv {
 
 enum class CommandField : uint8_t {
   Properties,
-  // These four are reserved, and no command has them yet.
-  Conditions,     // Those that apply must evaluate or keep, such as guards on other edges.
-  Origin,         // The name of the writer, for the change stream.
-  PreviousValue,  // The properties or the value that the write replaces, as the leader saw them.
-  CommitTime,     // The wall-clock time, for the change stream.
+  Conditions,  // Reserved for those that apply must evaluate or keep, such as guards on other
+               // edges.
+  // These three are logged only while the change stream records.
+  Origin,         // The name of the writer.
+  PreviousValue,  // The properties that the write replaces, as the leader saw them.
+  CommitTime,     // The leader's wall-clock time in Unix milliseconds.
   Predecessor,    // The unapplied KV write against which the leader has evaluated the condition.
+};
+
+// A view of the fields of one command.
+struct CommandFields {
+  std::optional<std::string_view> properties;
+  std::string_view origin;
+  std::string_view previous_value;
+  std::optional<uint64_t> wall_time_ms;
+  std::optional<std::string_view> predecessor;
 };
 
 inline void append_field(ByteBuffer& command, CommandField field, std::string_view bytes) {
@@ -25,15 +35,44 @@ inline void append_field(ByteBuffer& command, CommandField field, std::string_vi
   command.append_string(bytes);
 }
 
-// Returns the bytes of `expected_field`, which is the only one that the command can have.
-inline std::optional<std::string_view> parse_fields(
-    std::string_view fields, CommandField expected_field = CommandField::Properties) {
-  std::optional<std::string_view> bytes;
-  for (ByteReader input(fields); !input.empty();) {
+inline CommandFields parse_fields(std::string_view bytes) {
+  CommandFields fields;
+  for (ByteReader input(bytes); !input.empty();) {
     const auto field = input.read_value<CommandField>();
-    // A replica that skipped a field of a later release would diverge.
-    HIVEGRAPH_CHECK(field == expected_field, "unknown command field {}", static_cast<int>(field));
-    bytes = input.read_string();
+    const std::string_view value = input.read_string();
+    switch (field) {
+      case CommandField::Properties:
+        fields.properties = value;
+        break;
+      case CommandField::Origin:
+        fields.origin = value;
+        break;
+      case CommandField::PreviousValue:
+        fields.previous_value = value;
+        break;
+      case CommandField::CommitTime:
+        fields.wall_time_ms = load_value<uint64_t>(value.data());
+        break;
+      case CommandField::Predecessor:
+        fields.predecessor = value;
+        break;
+      default:
+        // A replica that skipped a field of a later release would diverge.
+        fail_check(__FILE__, __LINE__, "unknown command field {}", static_cast<int>(field));
+    }
+  }
+  return fields;
+}
+
+// Returns the fields that precede CommitTime. A leader appends that and PreviousValue last, and
+// replaces both if it proposes the command again.
+inline std::string_view remove_proposal_fields(std::string_view bytes) {
+  ByteReader input(bytes);
+  while (!input.empty()) {
+    const size_t offset = bytes.size() - input.get_remaining().size();
+    if (input.read_value<CommandField>() == CommandField::CommitTime)
+      return bytes.substr(0, offset);
+    input.read_string();
   }
   return bytes;
 }

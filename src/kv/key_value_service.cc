@@ -58,19 +58,21 @@ void KeyValueService::get_value(std::string_view key, MonotonicTime deadline,
       });
 }
 
-void KeyValueService::write_value(const KeyValueWrite& write, WriteDeadline deadline,
+void KeyValueService::write_value(const KeyValueWrite& write, const WriteOptions& write_options,
                                   Callback<absl::StatusOr<bool>> on_done) {
   if (absl::Status status = validate_write(write); !status.ok()) return on_done(status);
   const std::string key = make_stored_key(write.key);
-  if (write.operation != KeyValueOperation::Delete) {
+  if (write.operation < KeyValueOperation::Delete) {
     if (absl::Status status = router_.check_disk_space(key); !status.ok()) return on_done(status);
   }
+  const auto& [deadline, origin] = write_options;
   const MonotonicTime now = reactor_.get_time();
   const RequestOptions options{.kind = RequestKind::Write,
                                .deadline = deadline.get_time(now, endpoint_)};
   KeyValueRequest request{.expiry = deadline.get_expiry(now, endpoint_),
                           .nonce = reactor_.generate_random(),
-                          .write = write};
+                          .write = write,
+                          .origin = origin};
   request.write.key = key;
   router_.send_request(
       key, encode(request), options,

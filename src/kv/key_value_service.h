@@ -8,7 +8,7 @@
 
 #include "kv/key_value_state_machine.h"
 #include "kv/routing/router.h"
-#include "kv/write_deadline.h"
+#include "kv/write_options.h"
 
 namespace hivegraph::kv {
 
@@ -35,8 +35,9 @@ class KeyValueService {
                  Callback<absl::StatusOr<std::optional<std::string_view>>> on_done,
                  size_t credit_bytes = unlimited_credit);
 
-  // Returns whether the write's condition held. It applies at most once, and not after `deadline`.
-  void write_value(const KeyValueWrite& write, WriteDeadline deadline,
+  // Returns whether the write's condition held. It applies at most once, and not after its
+  // deadline.
+  void write_value(const KeyValueWrite& write, const WriteOptions& write_options,
                    Callback<absl::StatusOr<bool>> on_done);
 
   // Returns the first `limit` rows of [start, end). An empty `end` means no upper bound.

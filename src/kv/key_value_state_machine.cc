@@ -29,6 +29,8 @@ KeyValueAction choose_action(const KeyValueWrite& write, std::string_view stored
                  : Reject;
     case KeyValueOperation::Delete:
       return stored_value.empty() ? Reject : Delete;
+    case KeyValueOperation::Announce:
+      return Announce;
   }
   fail_check(__FILE__, __LINE__, "unknown key-value operation {}",
              static_cast<int>(write.operation));
@@ -45,11 +47,14 @@ std::string format_write(const KeyValueRequest& request, KeyValueAction action) 
 // command names the write as its predecessor, and apply refuses it unless that took effect.
 class KeyValueStateMachine final : public StateMachine {
  public:
-  explicit KeyValueStateMachine(Shard& shard) : shard_(shard) {}
+  KeyValueStateMachine(Shard& shard, std::unique_ptr<ChangeRecorder> changes)
+      : shard_(shard), changes_(std::move(changes)) {}
 
   void apply_command(std::string_view bytes, const Responder* responder,
                      storage::MutationBatch& batch) override {
-    const auto [header, key, stored_value, predecessor] = KeyValueCommand::parse_command(bytes);
+    if (is_change_message(bytes)) return changes_->apply_command(bytes, responder, batch);
+    const auto command = KeyValueCommand::parse_command(bytes);
+    const auto& [header, key, stored_value, predecessor, fields] = command;
     if (unapplied_) {
       unapplied_->keys.release_memory();
       unapplied_->requests.release_memory();
@@ -74,7 +79,8 @@ class KeyValueStateMachine final : public StateMachine {
       }
       outcome = outcomes_.insert(
           outcome, {{header.expiry, header.nonce}, header.action != KeyValueAction::Reject});
-      if (outcome->second) {
+      if (outcome->second && fields.wall_time_ms) changes_->record_write(command);
+      if (outcome->second && header.action != KeyValueAction::Announce) {
         const bool is_deletion = header.action == KeyValueAction::Delete;
         batch.add_mutation({storage::RowFamily::General, is_deletion, key, stored_value});
       }
@@ -83,16 +89,29 @@ class KeyValueStateMachine final : public StateMachine {
     schedule_idle_check();
   }
 
-  absl::Cord save_state() override { return absl::Cord(encode(outcomes_)); }
-  void load_state(std::string_view state) override { outcomes_ = decode_trusted<Outcomes>(state); }
+  absl::Cord save_state() override {
+    return absl::Cord(encode(outcomes_) + (changes_ ? changes_->save_state() : ""));
+  }
+
+  void load_state(std::string_view state) override {
+    ByteReader input(state);
+    read_encoded(input, outcomes_);
+    HIVEGRAPH_CHECK(input.ok() && (changes_ || input.empty()),
+                    "malformed key-value state of {} bytes", state.size());
+    if (changes_) changes_->load_state(input.get_remaining());
+  }
 
   // Outcomes do not record their keys, so both halves keep all of them until they expire.
-  void split(std::string_view /*key*/, StateMachine& right) override {
-    static_cast<KeyValueStateMachine&>(right).outcomes_ = outcomes_;
+  void split(std::string_view key, StateMachine& right) override {
+    auto& other = static_cast<KeyValueStateMachine&>(right);
+    other.outcomes_ = outcomes_;
+    if (changes_) changes_->split(key, *other.changes_);
   }
 
   void merge(StateMachine& right) override {
-    outcomes_.merge(static_cast<KeyValueStateMachine&>(right).outcomes_);
+    auto& other = static_cast<KeyValueStateMachine&>(right);
+    outcomes_.merge(other.outcomes_);
+    if (changes_) changes_->merge(*other.changes_);
   }
 
   void start_serving() override {
@@ -100,19 +119,23 @@ class KeyValueStateMachine final : public StateMachine {
     idle_timer_ = shard_.get_reactor().create_timer([this] { expire_idle_outcomes(); });
     schedule_idle_check();
     proposed_loss_id_.reset();
-    if (!shard_.has_unrecorded_loss()) return;
-    const uint64_t id = proposed_loss_id_.emplace(shard_.get_reactor().generate_random());
-    shard_.propose_command(
-        KeyValueCommand::format_command({.action = KeyValueAction::RecordLoss, .nonce = id}),
-        nullptr);
+    if (shard_.has_unrecorded_loss()) {
+      const uint64_t id = proposed_loss_id_.emplace(shard_.get_reactor().generate_random());
+      shard_.propose_command(
+          KeyValueCommand::format_command({.action = KeyValueAction::RecordLoss, .nonce = id}),
+          nullptr);
+    }
+    if (changes_) changes_->start_serving();
   }
 
   void stop_serving() override {
+    if (changes_) changes_->stop_serving();
     idle_timer_.reset();
     unapplied_.reset();
   }
 
   Progress execute_read(const Request& request) override {
+    if (is_change_message(request.payload)) return changes_->execute_read(request);
     const auto read =
         request.payload.empty() ? KeyValueRead{} : decode_trusted<KeyValueRead>(request.payload);
     if (read.lists_losses) return read_losses(request);
@@ -131,6 +154,8 @@ class KeyValueStateMachine final : public StateMachine {
   }
 
   void receive_write(const Request& request) override {
+    if (is_change_message(request.payload)) return changes_->receive_write(request);
+    if (refuse_if_outbox_is_full(request)) return;
     if (const auto wait_stage =
             propose_write(request.payload, request.responder, /*is_contended=*/false)) {
       defer_write(std::string(request.payload), request.responder, *wait_stage);
@@ -140,6 +165,7 @@ class KeyValueStateMachine final : public StateMachine {
   bool has_independent_keys() const override { return true; }
 
   ClusterTime get_expiry(std::string_view bytes) const override {
+    if (is_change_message(bytes)) return ClusterTime::max();
     const auto header = load_value<KeyValueHeader>(bytes.data());
     return header.action <= KeyValueAction::Reject ? header.expiry : ClusterTime::max();
   }
@@ -174,6 +200,19 @@ class KeyValueStateMachine final : public StateMachine {
     outcomes_[{loss_expiry, id}] = true;
     if (proposed_loss_id_ == id) proposed_loss_id_.reset();
     shard_.record_loss();
+    if (changes_) changes_->record_loss(id);
+  }
+
+  bool needs_commit_time() const { return changes_ && changes_->needs_commit_time(); }
+
+  bool refuse_if_outbox_is_full(const Request& request) {
+    // Refusing a retry would leave its outcome unknown.
+    if (!needs_commit_time() || request.is_retry) return false;
+    const KeyValueOperation operation =
+        decode_trusted<KeyValueRequest>(request.payload).write.operation;
+    const absl::Status status = changes_->admit_write(operation == KeyValueOperation::Delete);
+    if (!status.ok()) shard_.send_error(request.responder, status);
+    return !status.ok();
   }
 
   // The entry of `key` can outlast its write, so a long value is freed at once.
@@ -212,7 +251,9 @@ class KeyValueStateMachine final : public StateMachine {
     }
     const std::string key(write.key);
     std::optional<std::string> command;
-    if (ChangedKey* changed = unapplied_->keys.find_value(key)) {
+    if (write.operation == KeyValueOperation::Announce) {
+      command = format_write(request, KeyValueAction::Announce);
+    } else if (ChangedKey* changed = unapplied_->keys.find_value(key)) {
       changed->is_blocking |=
           changed->is_value_omitted && write.operation == KeyValueOperation::CompareAndSwap;
       if (changed->is_blocking) return trace::Stage::Conflict;
@@ -225,9 +266,13 @@ class KeyValueStateMachine final : public StateMachine {
       command = observe_write(request, shard_.get_rows());
       if (!command) return trace::Stage::Load;
     }
+    if (needs_commit_time()) {
+      KeyValueCommand::append_change_fields(*command, request.origin,
+                                            get_wall_time_ms(shard_.get_reactor()));
+    }
     const ProposalNumber proposal = shard_.propose_command(*command, &responder);
     const KeyValueCommand proposed = KeyValueCommand::parse_command(*command);
-    if (proposed.header.action == KeyValueAction::Reject) return std::nullopt;
+    if (proposed.header.action > KeyValueAction::Delete) return std::nullopt;
     const bool is_omitted =
         !is_contended && proposed.stored_value.size() > max_unapplied_value_bytes;
     unapplied_->requests.add_proposal(request_id, proposal);
@@ -292,6 +337,7 @@ class KeyValueStateMachine final : public StateMachine {
   }
 
   Shard& shard_;
+  const std::unique_ptr<ChangeRecorder> changes_;  // Can be null.
   Outcomes outcomes_;
   std::optional<uint64_t> proposed_loss_id_;  // Until its command has applied.
   std::unique_ptr<Timer> idle_timer_;         // Only while serving.
@@ -310,7 +356,12 @@ std::optional<std::string> observe_write(const KeyValueRequest& request, storage
 }
 
 std::unique_ptr<StateMachine> create_key_value_state_machine(Shard& shard) {
-  return std::make_unique<KeyValueStateMachine>(shard);
+  return create_recording_state_machine(shard, nullptr);
+}
+
+std::unique_ptr<StateMachine> create_recording_state_machine(
+    Shard& shard, std::unique_ptr<ChangeRecorder> changes) {
+  return std::make_unique<KeyValueStateMachine>(shard, std::move(changes));
 }
 
 }  // namespace hivegraph::kv

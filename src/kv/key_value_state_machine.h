@@ -7,6 +7,7 @@
 #include <memory>
 #include <string_view>
 
+#include "kv/change_recorder.h"
 #include "kv/key_value_commands.h"
 #include "kv/reply_credit.h"
 #include "kv/state_machine.h"
@@ -18,6 +19,7 @@ enum class KeyValueOperation : uint8_t {
   PutIfAbsent,
   CompareAndSwap,  // Condition: the key holds `expected_value`.
   Delete,          // Condition: the key exists.
+  Announce,        // See KeyValueAction.
 };
 
 struct KeyValueWrite {
@@ -33,6 +35,7 @@ struct KeyValueRequest {
   ClusterTime expiry;
   uint64_t nonce = 0;
   KeyValueWrite write;
+  std::string_view origin;  // See WriteOptions.
 };
 
 // The payload of a read.
@@ -54,6 +57,9 @@ struct KeyValueLossPage {
 // Returns the command for `request`, or nullopt if its condition needs a row that is not cached.
 std::optional<std::string> observe_write(const KeyValueRequest& request, storage::RowReader& rows);
 
+// The first is for a cluster without a change stream.
 std::unique_ptr<StateMachine> create_key_value_state_machine(Shard& shard);
+std::unique_ptr<StateMachine> create_recording_state_machine(
+    Shard& shard, std::unique_ptr<ChangeRecorder> changes);
 
 }  // namespace hivegraph::kv

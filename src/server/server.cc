@@ -146,7 +146,7 @@ class Server {
     node.boot_id = read_boot_id();
     node.initial_names = {"follow", "like", "member"};
     node.store.key_spaces[graph::key_space_prefix] = graph_.get_state_machine_factory();
-    node.store.key_spaces[kv::user_key_prefix] = kv::create_key_value_state_machine;
+    node.store.key_spaces[kv::user_key_prefix] = graph_.get_key_value_factory();
     node.key_space_policies[graph::key_space_prefix] = {graph::get_initial_split_keys,
                                                         graph::get_spread_group};
     node.store.on_cache_created =

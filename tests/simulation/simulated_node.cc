@@ -46,7 +46,7 @@ cluster::NodeOptions SimulatedNode::make_options() {
   }
   options.open_engine = [this](const std::string& directory) { return open_engine(directory); };
   options.store.key_spaces[graph::key_space_prefix] = graph_node_->get_state_machine_factory();
-  options.store.key_spaces[kv::user_key_prefix] = kv::create_key_value_state_machine;
+  options.store.key_spaces[kv::user_key_prefix] = graph_node_->get_key_value_factory();
   if (machine_.scheduler.draw_boolean(0.3)) options.store.max_recovered_log_bytes = 2 * kibibyte;
   options.store.run_temporary_runtime = run_temporary_runtime;
   legacy::add_store_formats(scenario_.graph_options, options.store);

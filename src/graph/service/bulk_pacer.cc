@@ -20,14 +20,16 @@ std::vector<BulkEdge> remove_duplicates(std::span<const BulkEdge> edges) {
 }  // namespace
 
 void BulkPacer::add_edges(EdgeType type, std::span<const BulkEdge> edges,
-                          kv::WriteDeadline deadline, ResultCallback<uint64_t> on_done) {
+                          const kv::WriteOptions& options, ResultCallback<uint64_t> on_done) {
   const MonotonicTime now = context_.reactor.get_time();
   Operation& operation = *operations_.acquire();
-  operation = {.type = type,
-               .edges = remove_duplicates(edges),
-               .deadline = deadline,
-               .pacer = {context_.reactor, sizer_, deadline.get_time(now, context_.endpoint)},
-               .on_done = std::move(on_done)};
+  operation = {
+      .type = type,
+      .edges = remove_duplicates(edges),
+      .deadline = options.deadline,
+      .origin = std::string(options.origin),
+      .pacer = {context_.reactor, sizer_, options.deadline.get_time(now, context_.endpoint)},
+      .on_done = std::move(on_done)};
   send_slice(operation);
 }
 
@@ -39,7 +41,7 @@ void BulkPacer::send_slice(Operation& operation) {
     records[index] = {edge.source, edge.target, edge.time_ms, index};
   }
   writer_.write_edges({.is_add = 1, .type = operation.type}, records, {}, kv::Priority::Bulk,
-                      operation.deadline,
+                      {operation.deadline, operation.origin},
                       EdgeWriter::Completion(std::in_place_type<ResultCallback<uint64_t>>,
                                              [this, &operation](const auto& created_count) {
                                                finish_slice(operation, created_count);

@@ -16,7 +16,7 @@ class BulkPacer {
       : context_(context), writer_(writer), sizer_(context.options.bulk_queue_delay) {}
 
   // See GraphService::add_edges. `edges` must be valid and not empty.
-  void add_edges(EdgeType type, std::span<const BulkEdge> edges, kv::WriteDeadline deadline,
+  void add_edges(EdgeType type, std::span<const BulkEdge> edges, const kv::WriteOptions& options,
                  ResultCallback<uint64_t> on_done);
 
  private:
@@ -24,6 +24,7 @@ class BulkPacer {
     EdgeType type{};
     std::vector<BulkEdge> edges;
     kv::WriteDeadline deadline;
+    std::string origin;
     SlicePacer pacer;
     ResultCallback<uint64_t> on_done;
     size_t sent_count = 0;

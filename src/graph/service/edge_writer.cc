@@ -48,9 +48,15 @@ EdgeWriter::EdgeWriter(ReactorContext& context)
 
 void EdgeWriter::write_edges(const WriteHeader& header, std::span<const EdgeRecord> records,
                              std::string_view properties, kv::Priority priority,
-                             kv::WriteDeadline deadline, Completion on_done) {
+                             const kv::WriteOptions& write_options, Completion on_done) {
+  const auto& [deadline, origin] = write_options;
   Operation& operation = *operations_.acquire();
   operation.header = header;
+  if (!origin.empty()) {
+    operation.header.has_origin = 1;
+    operation.origin.push_back(static_cast<char>(origin.size()));
+    operation.origin.insert(operation.origin.end(), origin.begin(), origin.end());
+  }
   if (!properties.empty()) operation.properties = properties;
   operation.start_time = context_.reactor.get_time();
   operation.deadline = deadline;
@@ -105,6 +111,7 @@ void EdgeWriter::send_request(Operation& operation, std::span<const EdgeRecord> 
   buffer_.clear();
   buffer_.append_value(operation.header);
   for (const EdgeRecord& record : records) buffer_.append_value(record);
+  buffer_.append({operation.origin.data(), operation.origin.size()});
   buffer_.append(operation.properties);
   operation.options.callback_objects = {request, &operation};
   context_.router.send_request(

@@ -10,7 +10,7 @@
 #include "graph/object_pool.h"
 #include "graph/reactor_context.h"
 #include "graph/write_messages.h"
-#include "kv/write_deadline.h"
+#include "kv/write_options.h"
 
 namespace hivegraph::graph {
 
@@ -29,8 +29,8 @@ class EdgeWriter {
   // `header` gives the type and the flags. The ordinals of `records` must be their indexes,
   // and their edges distinct.
   void write_edges(const WriteHeader& header, std::span<const EdgeRecord> records,
-                   std::string_view properties, kv::Priority priority, kv::WriteDeadline deadline,
-                   Completion on_done);
+                   std::string_view properties, kv::Priority priority,
+                   const kv::WriteOptions& write_options, Completion on_done);
 
  private:
   using Records = absl::InlinedVector<EdgeRecord, 1>;
@@ -48,6 +48,7 @@ class EdgeWriter {
 
   struct Operation {
     WriteHeader header;
+    absl::InlinedVector<char, 1 + kv::max_origin_size_bytes> origin;  // After its size, or empty.
     std::string properties;
     kv::WriteDeadline deadline;
     kv::RequestOptions options;

@@ -47,7 +47,7 @@ class ReactorService final : public GraphService {
         merge_limiter_(context.reactor) {}
 
   void add_edge(const EdgeId& edge, uint64_t time_ms, std::optional<std::string_view> properties,
-                kv::WriteDeadline deadline, ResultCallback<bool> on_done) override {
+                const kv::WriteOptions& options, ResultCallback<bool> on_done) override {
     const std::string_view bytes = properties.value_or("");
     if (!validate_argument("time_ms", time_ms, 0, max_time_ms, on_done) ||
         !validate_argument("properties size", bytes.size(), 0, max_properties_size_bytes,
@@ -55,27 +55,28 @@ class ReactorService final : public GraphService {
       return;
     }
     write_edge({.is_add = 1, .has_properties = static_cast<uint8_t>(properties.has_value())}, edge,
-               time_ms, bytes, deadline, std::move(on_done));
+               time_ms, bytes, options, std::move(on_done));
   }
 
-  void remove_edge(const EdgeId& edge, kv::WriteDeadline deadline,
+  void remove_edge(const EdgeId& edge, const kv::WriteOptions& options,
                    ResultCallback<bool> on_done) override {
-    write_edge({.is_add = 0}, edge, /*time_ms=*/0, {}, deadline, std::move(on_done));
+    write_edge({.is_add = 0}, edge, /*time_ms=*/0, {}, options, std::move(on_done));
   }
 
   void repair_edge(const EdgeId& edge, uint64_t time_ms, RepairAction action,
-                   kv::WriteDeadline deadline, Callback<const absl::Status&> on_done) override {
+                   const kv::WriteOptions& options,
+                   Callback<const absl::Status&> on_done) override {
     ResultCallback<bool> on_written = discard_value<bool>(std::move(on_done));
     if (!validate_argument("time_ms", time_ms, 0, max_time_ms, on_written)) return;
     if (action == RepairAction::Restore) {
-      return restore_edge(edge, time_ms, deadline, std::move(on_written));
+      return restore_edge(edge, time_ms, options, std::move(on_written));
     }
     const WriteHeader header =
         action == RepairAction::FollowIndex
             ? WriteHeader{.is_repair = 1}
             : WriteHeader{.is_add = static_cast<uint8_t>(action == RepairAction::Add),
                           .overrides_loss = 1};
-    write_edge(header, edge, time_ms, {}, deadline, std::move(on_written));
+    write_edge(header, edge, time_ms, {}, options, std::move(on_written));
   }
 
   void read_integrity(const EdgeId& edge, uint64_t time_ms, MonotonicTime deadline,
@@ -104,7 +105,7 @@ class ReactorService final : public GraphService {
     claim_type_in_all_shards(context_.router, type, name, deadline, std::move(on_done));
   }
 
-  void add_edges(EdgeType type, std::span<const BulkEdge> edges, kv::WriteDeadline deadline,
+  void add_edges(EdgeType type, std::span<const BulkEdge> edges, const kv::WriteOptions& options,
                  ResultCallback<uint64_t> on_done) override {
     if (!validate_argument("edge count", edges.size(), 0, max_bulk_edge_count, on_done)) return;
     if (edges.empty()) {
@@ -114,7 +115,7 @@ class ReactorService final : public GraphService {
     for (const BulkEdge& edge : edges) {
       if (!validate_argument("time_ms", edge.time_ms, 0, max_time_ms, on_done)) return;
     }
-    bulk_pacer_.add_edges(type, edges, deadline, std::move(on_done));
+    bulk_pacer_.add_edges(type, edges, options, std::move(on_done));
   }
 
   void get_edge(const EdgeId& edge, size_t credit_bytes, MonotonicTime deadline,
@@ -285,13 +286,14 @@ class ReactorService final : public GraphService {
   }
 
   // Tells the index entry whether the reverse link exists.
-  void restore_edge(const EdgeId& edge, uint64_t time_ms, kv::WriteDeadline deadline,
+  void restore_edge(const EdgeId& edge, uint64_t time_ms, const kv::WriteOptions& options,
                     ResultCallback<bool> on_done) {
-    auto on_page = [=, this,
+    const kv::WriteDeadline deadline = options.deadline;
+    auto on_page = [=, this, origin = std::string(options.origin),
                     on_done = std::move(on_done)](const absl::StatusOr<Page>& page) mutable {
       if (!page.ok()) return on_done(page.status());
       write_edge({.is_add = static_cast<uint8_t>(page->size()), .is_repair = 1}, edge, time_ms, {},
-                 deadline, std::move(on_done));
+                 {deadline, origin}, std::move(on_done));
     };
     const Link link{time_ms, edge.source};
     pages_.read_page({edge.get_reverse_list(), {link, link}, 1},
@@ -308,13 +310,13 @@ class ReactorService final : public GraphService {
   }
 
   void write_edge(WriteHeader header, const EdgeId& edge, uint64_t time_ms,
-                  std::string_view properties, kv::WriteDeadline deadline,
+                  std::string_view properties, const kv::WriteOptions& options,
                   ResultCallback<bool> on_done) {
     if (--writes_until_sample_ == 0) sample_write(edge);
     header.type = edge.type;
     const EdgeRecord record{edge.source, edge.target, time_ms};
     writer_.write_edges(
-        header, {&record, 1}, properties, kv::Priority::Interactive, deadline,
+        header, {&record, 1}, properties, kv::Priority::Interactive, options,
         EdgeWriter::Completion(std::in_place_type<ResultCallback<bool>>, std::move(on_done)));
   }
 

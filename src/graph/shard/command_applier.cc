@@ -81,14 +81,14 @@ void CommandApplier::apply_command(std::string_view bytes, const kv::Responder* 
 
 void CommandApplier::apply_begin(const BeginCommand& command) {
   const BeginHeader& header = command.get_header();
-  const std::optional<std::string_view> properties = kv::parse_fields(command.get_fields());
+  const kv::CommandFields fields = kv::parse_fields(command.get_fields());
   state_.outcomes.begin_command({header.expiry, header.first_sequence, header.sender},
                                 header.edge_count);
   for (size_t index = 0; index < header.edge_count; ++index) {
     if (const size_t later_index = index + prefetch_distance; later_index < header.edge_count) {
       state_.intents.prefetch_buckets(command.get_edge(later_index).record.get_edge(header.type));
     }
-    outcomes_.push_back(begin_write(header, command.get_edge(index), properties));
+    outcomes_.push_back(begin_write(header, command.get_edge(index), fields));
   }
 }
 
@@ -97,7 +97,7 @@ void CommandApplier::apply_begin(const BeginCommand& command) {
 // or has an intent still: the end of that is proposed after it applies, and so follows this
 // command.
 Outcome CommandApplier::begin_write(const BeginHeader& header, const BeginEdge& edge,
-                                    std::optional<std::string_view> properties) {
+                                    const kv::CommandFields& fields) {
   const EdgeId id = edge.record.get_edge(header.type);
   const Section section(id.get_forward_list());
   if (!get_local_records(range_, section, edge.record.get_forward_link()).index_entry) {
@@ -114,7 +114,7 @@ Outcome CommandApplier::begin_write(const BeginHeader& header, const BeginEdge& 
       state_.loss_set.refuses_write(id, edge.record.time_ms, SectionKind::Index)) {
     return Outcome::Refused;
   }
-  const Outcome outcome = decide_write(header.operation, edge.observation, properties,
+  const Outcome outcome = decide_write(header.operation, edge.observation, fields,
                                        {.edge = id,
                                         .version = get_version_after(expiry_watermark_),
                                         .time_ms = edge.record.time_ms,
@@ -127,9 +127,9 @@ Outcome CommandApplier::begin_write(const BeginHeader& header, const BeginEdge& 
 }
 
 Outcome CommandApplier::decide_write(EdgeOperation operation, const EdgeObservation& observation,
-                                     std::optional<std::string_view> properties,
-                                     IntentRecord intent) {
+                                     const kv::CommandFields& fields, IntentRecord intent) {
   using enum EdgeOperation;
+  const std::optional<std::string_view>& properties = fields.properties;
   const bool is_present = observation.is_present != 0;
   const bool has_same_time = is_present && observation.stored_time_ms == intent.time_ms;
   intent.overrides_loss = operation == RepairAdd || operation == RepairRemove;
@@ -142,6 +142,9 @@ Outcome CommandApplier::decide_write(EdgeOperation operation, const EdgeObservat
   } else if (operation == Add || operation == RepairAdd) {
     if (is_present) {
       if (properties) store_properties(intent.edge, *properties);
+      if (properties && fields.wall_time_ms) {
+        state_.changes.record_update(intent.edge, observation.stored_time_ms, fields);
+      }
       return Outcome::Unchanged;
     }
     intent.is_add = true;
@@ -158,6 +161,7 @@ Outcome CommandApplier::decide_write(EdgeOperation operation, const EdgeObservat
     return Outcome::Refused;
   }
   intent.is_prepared = intent.records.link;
+  if (fields.wall_time_ms) state_.changes.begin_change(intent, fields);
   new_intents_.push_back(&log_intent(intent, observation.is_indexed != 0));
   if (intent.is_add && intent.has_properties)
     store_properties(intent.edge, properties.value_or(""));
@@ -307,7 +311,7 @@ Outcome CommandApplier::finalize_version(const FinalizeHeader& header, const Ste
   if (outcome == Outcome::Aborted) {
     state_.last_version = std::max(state_.last_version, get_version_after(header.expiry));
   }
-  finalize_intent(*intent, outcome);
+  finalize_intent(*intent, outcome, can_undo_change(header.decision));
   return Outcome::Applied;
 }
 
@@ -320,12 +324,13 @@ void CommandApplier::confirm_intents(std::string_view id_bytes) {
     }
     for (ByteReader ids(group); !ids.empty();) {
       Intent* intent = state_.intents.find_intent(ids.read_value<IntentId>());
-      if (intent != nullptr) finalize_intent(*intent, Outcome::Applied);
+      if (intent != nullptr) finalize_intent(*intent, Outcome::Applied, /*is_undone=*/false);
     }
   }
 }
 
-void CommandApplier::finalize_intent(Intent& intent, Outcome outcome) {
+void CommandApplier::finalize_intent(Intent& intent, Outcome outcome, bool is_undone) {
+  if (intent.change_version != 0 && !is_undone) state_.changes.record_change(intent);
   const bool is_present = intent.is_add == (outcome == Outcome::Applied);
   if (intent.has_properties && !is_present) {
     batch_.delete_row(storage::RowFamily::General, get_properties_key(intent.edge).view());
@@ -352,6 +357,7 @@ void CommandApplier::update_loss(const LossUpdate& update) {
     // A recovery can apply the command to a part of the range that it was proposed for.
     loss_set = LossSet{{loss}}.select_losses(range_);
     state_.shard.record_loss();
+    state_.changes.record_loss(loss.id);
   } else {
     loss_set.advance_phase(LossPhase::Inherited, update.loss);
     loss_set.advance_phase(LossPhase::Unrepaired, update.loss);

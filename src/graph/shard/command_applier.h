@@ -1,6 +1,5 @@
 #pragma once
 
-#include <optional>
 #include <string_view>
 
 #include "graph/shard/commands.h"
@@ -30,9 +29,9 @@ class CommandApplier {
  private:
   void apply_begin(const BeginCommand& command);
   Outcome begin_write(const BeginHeader& header, const BeginEdge& edge,
-                      std::optional<std::string_view> properties);
+                      const kv::CommandFields& fields);
   Outcome decide_write(EdgeOperation operation, const EdgeObservation& observation,
-                       std::optional<std::string_view> properties, IntentRecord intent);
+                       const kv::CommandFields& fields, IntentRecord intent);
   Outcome prepare_link(const PrepareHeader& header, const StepEdge& edge);
   Outcome commit_link(const CommitHeader& header, const StepEdge& edge);
   Outcome finalize_version(const FinalizeHeader& header, const StepEdge& edge);
@@ -47,7 +46,7 @@ class CommandApplier {
                      bool is_present);
   void store_properties(const EdgeId& edge, std::string_view properties);
   Outcome refuse_step(const OutcomeKey& fence);
-  void finalize_intent(Intent& intent, Outcome outcome);
+  void finalize_intent(Intent& intent, Outcome outcome, bool is_undone);
 
   ShardState& state_;
   const KeyRange& range_;

@@ -96,8 +96,8 @@ TEST(CommandsTest, RowsHaveTheirStoredBytes) {
 TEST(CommandsDeathTest, UnknownKindAndFieldAreNotSkipped) {
   EXPECT_DEATH(get_command_kind("\xc8"), "unknown command kind 200");
   ByteBuffer fields;
-  kv::append_field(fields, kv::CommandField::Origin, "writer");
-  EXPECT_DEATH(kv::parse_fields(fields.view()), "unknown command field 2");
+  kv::append_field(fields, kv::CommandField{200}, "value");
+  EXPECT_DEATH(kv::parse_fields(fields.view()), "unknown command field 200");
 }
 
 }  // namespace

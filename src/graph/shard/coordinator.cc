@@ -137,7 +137,11 @@ void Coordinator::receive_write(const kv::Request& request) {
   if (step == WriteStep::Commit) record_direct_reply(request);
   ByteBuffer& buffer = context_.command_buffer;
   buffer.clear();
-  append_command(WriteCommand(request.payload), request.is_retry, buffer);
+  const WriteCommand write(request.payload);
+  append_command(write, request.is_retry, buffer);
+  if (write.get_header().has_origin != 0 && state_.changes.needs_commit_time()) {
+    kv::append_field(buffer, kv::CommandField::Origin, write.get_origin());
+  }
   const std::span command(buffer.data(), buffer.size());
   if (step == WriteStep::Begin) return propose_begin(command, request.responder, {});
   propose_confirmations();
@@ -287,6 +291,11 @@ void Coordinator::propose_released_writes() {
 bool Coordinator::refuse_if_memory_is_full(const kv::Request& request) {
   // Refusing a retry would leave its outcome unknown.
   if (request.is_retry) return false;
+  if (state_.changes.needs_commit_time()) {
+    const absl::Status status = state_.changes.admit_write(
+        /*is_removal=*/WriteCommand(request.payload).get_header().is_add == 0);
+    if (!status.ok()) return refuse_for_memory(request, status);
+  }
   const size_t limit_bytes = context_.common.options.write_state_bytes;
   const size_t used_bytes = count_limited_outcome_bytes(context_, limit_bytes);
   if (request.priority == kv::Priority::Bulk &&
@@ -295,9 +304,16 @@ bool Coordinator::refuse_if_memory_is_full(const kv::Request& request) {
     return true;
   }
   if (used_bytes < limit_bytes) return false;
-  state_.shard.send_error(request.responder,
-                          absl::ResourceExhaustedError(
-                              fmt::format("recent writes fill write_state_bytes={}", limit_bytes)));
+  return refuse_for_memory(request, absl::ResourceExhaustedError(fmt::format(
+                                        "recent writes fill write_state_bytes={}", limit_bytes)));
+}
+
+bool Coordinator::refuse_for_memory(const kv::Request& request, const absl::Status& error) {
+  if (request.priority == kv::Priority::Bulk) {
+    send_stalled_reply(request);
+  } else {
+    state_.shard.send_error(request.responder, error);
+  }
   return true;
 }
 

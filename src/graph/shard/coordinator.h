@@ -77,6 +77,8 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
   void propose_released_writes();
 
   bool refuse_if_memory_is_full(const kv::Request& request);
+  // Returns true. A bulk write is delayed instead of failing with `error`.
+  bool refuse_for_memory(const kv::Request& request, const absl::Status& error);
   void send_stalled_reply(const kv::Request& request);
   bool refuse_if_stalled(const kv::Request& request);
   std::optional<Duration> find_stall_duration(const WriteHeader& header, EdgeRecord record) const;

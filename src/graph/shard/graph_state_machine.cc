@@ -17,13 +17,18 @@ struct SavedState {
   LossSet loss_set;
   TypeClaims type_claims;
   PropertyTypes property_types{.includes_all = true};  // Store versions 1 to 6 lack this field.
+  std::string changes;
 };
 
 // Restricts `intent` to its records in `range`. Returns false if it has none there.
 bool restrict_intent(IntentRecord& intent, const KeyRange& range) {
   intent.records.index_entry &= range.contains(intent.get_key(SectionKind::Index).view());
   intent.records.link &= range.contains(intent.get_key(SectionKind::Forward).view());
-  intent.has_properties &= intent.records.index_entry;
+  if (!intent.records.index_entry) {
+    intent.has_properties = false;
+    intent.change_version = 0;
+    intent.change_details.reset();
+  }
   return intent.records.index_entry || intent.records.link;
 }
 
@@ -35,9 +40,12 @@ GraphStateMachine::GraphStateMachine(kv::Shard& shard, const GraphOptions& optio
     : state_{.shard = shard,
              .options = options,
              .intents = IntentTable({memory, &memory->intents}),
-             .outcomes = OutcomeTable({memory, &memory->outcomes})},
+             .outcomes = OutcomeTable({memory, &memory->outcomes}),
+             .changes = ShardChanges(shard, context, {memory, &memory->outbox_bytes})},
       split_policy_(state_),
-      context_(context) {}
+      context_(context) {
+  state_.changes.set_intents(state_.intents);
+}
 
 void GraphStateMachine::prefetch_commands(std::span<const std::string_view> commands,
                                           ByteBuffer* row_keys) {
@@ -47,6 +55,8 @@ void GraphStateMachine::prefetch_commands(std::span<const std::string_view> comm
 
 void GraphStateMachine::apply_command(std::string_view command, const kv::Responder* responder,
                                       storage::MutationBatch& batch) {
+  if (kv::is_change_message(command))
+    return state_.changes.apply_command(command, responder, batch);
   const size_t old_size_bytes = batch.get_bytes().size();
   CommandApplier(state_, state_.get_expiry_watermark(), batch, coordinator_.get())
       .apply_command(command, responder);
@@ -56,9 +66,9 @@ void GraphStateMachine::apply_command(std::string_view command, const kv::Respon
 }
 
 absl::Cord GraphStateMachine::save_state() {
-  const std::string record =
-      encode(SavedState{state_.last_version, state_.intents.save_snapshot(), state_.legacy_progress,
-                        state_.seals, state_.loss_set, state_.type_claims, state_.property_types});
+  const std::string record = encode(SavedState{
+      state_.last_version, state_.intents.save_snapshot(), state_.legacy_progress, state_.seals,
+      state_.loss_set, state_.type_claims, state_.property_types, state_.changes.save_state()});
   absl::Cord output(record);
   state_.outcomes.save_to(output);
   return output;
@@ -75,6 +85,7 @@ void GraphStateMachine::load_state(std::string_view state) {
   state_.loss_set = std::move(saved.loss_set);
   state_.type_claims = std::move(saved.type_claims);
   state_.property_types = std::move(saved.property_types);
+  state_.changes.load_state(saved.changes);
   state_.intents.load_snapshot(saved.intents);
   state_.outcomes.load_from(input);
   HIVEGRAPH_CHECK(input.ok(), "malformed graph state of {} bytes", state.size());
@@ -100,6 +111,7 @@ void GraphStateMachine::split(std::string_view key, kv::StateMachine& right) {
   const KeyRange& range = state_.shard.get_descriptor().range;
   const KeyRange left_range{range.start, std::string(key)};
   const KeyRange right_range{std::string(key), range.end};
+  state_.changes.split(key, other.state_.changes);
   for (Intent* intent : state_.intents.list_intents()) {
     IntentRecord moved = static_cast<const IntentRecord&>(*intent);
     if (restrict_intent(moved, right_range))
@@ -121,6 +133,7 @@ void GraphStateMachine::split(std::string_view key, kv::StateMachine& right) {
 void GraphStateMachine::merge(kv::StateMachine& right) {
   auto& other = dynamic_cast<GraphStateMachine&>(right);
   const KeyRange& right_range = other.state_.shard.get_descriptor().range;
+  state_.changes.merge(other.state_.changes);
   for (const Intent* intent : other.state_.intents.list_intents()) {
     state_.intents.add_intent(*intent, /*log_index=*/0);
   }
@@ -140,6 +153,7 @@ void GraphStateMachine::start_serving() {
   HIVEGRAPH_CHECK(context_ != nullptr, "a graph shard serves before GraphNode::create_service()");
   local_node_ = context_->common.endpoint.get_local_address().node;
   loss_recorder_ = std::make_unique<LossRecorder>(state_);
+  state_.changes.start_serving();
   coordinator_ = std::make_shared<Coordinator>(state_, *context_);
   coordinator_->resume_intents();
   sealer_ = std::make_unique<Sealer>(state_, context_->common, *coordinator_);
@@ -149,6 +163,7 @@ void GraphStateMachine::start_serving() {
 }
 
 void GraphStateMachine::stop_serving() {
+  state_.changes.stop_serving();
   gap_tracker_.reset();
   sealer_.reset();
   coordinator_->discard_replies();
@@ -159,6 +174,7 @@ void GraphStateMachine::stop_serving() {
 }
 
 kv::Progress GraphStateMachine::execute_read(const kv::Request& request) {
+  if (kv::is_change_message(request.payload)) return state_.changes.execute_read(request);
   const auto kind = load_value<ReadKind>(request.payload.data());
   if (kind == ReadKind::Losses) return loss_recorder_->read_losses(request);
   if (kind == ReadKind::Vertices) {
@@ -184,14 +200,15 @@ uint8_t GraphStateMachine::update_relay_count(const ReadRequest& request) {
 
 void GraphStateMachine::prefetch_write(const kv::Request& request, ByteBuffer& prefixes) {
   prefetch_bytes(coordinator_.get(), sizeof(Coordinator));
+  if (load_value<WriteStep>(request.payload.data()) != WriteStep::Begin) return;
   const WriteCommand write(request.payload);
-  if (write.get_header().step != WriteStep::Begin) return;
   const EdgeId edge = write.get_record(0).get_edge(write.get_header().type);
   state_.intents.prefetch_buckets(edge);
   prefixes.append_string(Section(edge.get_forward_list()).get_start_key());
 }
 
 void GraphStateMachine::receive_write(const kv::Request& request) {
+  if (kv::is_change_message(request.payload)) return state_.changes.receive_write(request);
   if (load_value<WriteStep>(request.payload.data()) == WriteStep::EndRepair) {
     return loss_recorder_->end_repair(request);
   }
@@ -200,6 +217,7 @@ void GraphStateMachine::receive_write(const kv::Request& request) {
 }
 
 ClusterTime GraphStateMachine::get_expiry(std::string_view command) const {
+  if (kv::is_change_message(command)) return ClusterTime::max();
   const CommandKind kind = get_command_kind(command);
   if (kind == CommandKind::Begin) return BeginCommand(command).get_header().expiry;
   if (kind == CommandKind::Prepare) return PrepareCommand(command).get_header().expiry;
@@ -220,6 +238,12 @@ KeyRange GraphStateMachine::get_dependent_range(const KeyRange& range) const {
 }
 
 std::string GraphStateMachine::choose_split_key(std::string_view key) {
+  // A partition of the change stream is never divided. It is cut from its neighbors instead.
+  if (const std::optional<PartitionIndex> partition = find_stored_partition(key)) {
+    KeyRange rows = get_storage_range(*partition);
+    return std::move(rows.start > state_.shard.get_descriptor().range.start ? rows.start
+                                                                            : rows.end);
+  }
   return split_policy_.choose_split_key(key);
 }
 

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <array>
+#include <memory>
+#include <string>
 #include <vector>
 
 #include "base/prefetch.h"
@@ -34,6 +36,9 @@ struct IntentRecord {
   bool has_properties = false;  // Their key must be deleted if the edge ends up absent.
   // See WriteHeader. Store version 6 had another flag here, which only admits a write in flight.
   bool overrides_loss = false;
+  // Set on the index entry if the change stream will record the write. See ShardChanges.
+  uint64_t change_version = 0;
+  std::shared_ptr<const std::string> change_details;
 
   Link get_link() const { return {time_ms, edge.target}; }
   Key get_key(SectionKind kind) const { return get_edge_key(edge, time_ms, kind); }

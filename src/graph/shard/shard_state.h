@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "graph/changes/shard_changes.h"
 #include "graph/graph_options.h"
 #include "graph/shard/intent_table.h"
 #include "graph/shard/loss_set.h"
@@ -30,6 +31,7 @@ struct LegacyCommandProgress {
 struct ReactorMemory {
   ObjectPool<Intent> intents;
   OutcomeMemory outcomes;
+  size_t outbox_bytes = 0;
 };
 
 // The state of one replica that its components share.
@@ -46,6 +48,7 @@ struct ShardState {
   LossSet loss_set;
   TypeClaims type_claims;
   PropertyTypes property_types;
+  ShardChanges changes;
 
   // The removals that were undone since this replica was created.
   uint64_t undone_removal_count = 0;

@@ -10,6 +10,29 @@ constexpr size_t prefetch_group_size = 16;
 
 std::string_view view_command(std::span<char> command) { return {command.data(), command.size()}; }
 
+// Such a command has one edge.
+bool can_replace_properties(const BeginCommand& command) {
+  const EdgeOperation operation = command.get_header().operation;
+  return operation == EdgeOperation::Remove || operation == EdgeOperation::RepairRemove ||
+         kv::parse_fields(command.get_fields()).properties.has_value();
+}
+
+// Returns `command` with the fields that the change stream needs from its leader. The result is
+// valid until the next call on this thread.
+std::string_view add_proposal_fields(std::string_view command, uint64_t wall_time_ms,
+                                     std::string_view previous_properties) {
+  thread_local ByteBuffer buffer;
+  const std::string_view fields = BeginCommand(command).get_fields();
+  buffer.clear();
+  buffer.append(command.substr(0, command.size() - fields.size()));
+  buffer.append(kv::remove_proposal_fields(fields));
+  kv::append_field(buffer, kv::CommandField::CommitTime, view_bytes(wall_time_ms));
+  if (!previous_properties.empty()) {
+    kv::append_field(buffer, kv::CommandField::PreviousValue, previous_properties);
+  }
+  return buffer.view();
+}
+
 void prefetch_lists(storage::RowReader& rows, const BeginCommand& command, size_t first_index) {
   std::array<Key, prefetch_group_size> keys;
   std::array<std::string_view, prefetch_group_size> views;
@@ -41,6 +64,9 @@ size_t WriteObserver::observe_begin(std::span<char> command) {
   const BeginCommand begin(view_command(command));
   const size_t edge_count = begin.get_edge_count();
   runs_.clear();
+  previous_properties_.clear();
+  const bool replaces_properties =
+      state_.changes.needs_commit_time() && can_replace_properties(begin);
   std::optional<ForwardList> list;
   size_t observed_count = edge_count;
   for (size_t index = 0; index < std::min(edge_count, observed_count + lookahead_edge_count);
@@ -49,7 +75,9 @@ size_t WriteObserver::observe_begin(std::span<char> command) {
       prefetch_lists(state_.shard.get_rows(), begin, index);
     }
     BeginEdge edge{begin.get_edge(index).record};
-    if (!observe_edge(begin.get_header(), index, edge, list)) {
+    if (!observe_edge(begin.get_header(), index, edge, list) ||
+        (replaces_properties && edge.observation.is_present != 0 &&
+         !observe_properties(edge.record.get_edge(begin.get_header().type)))) {
       observed_count = std::min(observed_count, index);
     }
     store_value(&command[BeginCommand::get_edge_offset(index)], edge);
@@ -90,7 +118,19 @@ bool WriteObserver::observe_edge(const BeginHeader& header, size_t index, BeginE
   return true;
 }
 
+bool WriteObserver::observe_properties(const EdgeId& edge) {
+  if (state_.changes.is_configuring()) return false;
+  if (!state_.property_types.contains(edge.type)) return true;
+  const auto row = state_.shard.get_rows().find_row(get_properties_key(edge).view());
+  previous_properties_ = row.value_or("");
+  return row.has_value();
+}
+
 void WriteObserver::propose_begin(std::string_view command, const kv::Responder& responder) {
+  if (state_.changes.needs_commit_time()) {
+    command = add_proposal_fields(command, kv::get_wall_time_ms(state_.shard.get_reactor()),
+                                  std::exchange(previous_properties_, {}));
+  }
   const kv::ProposalNumber proposal = state_.shard.propose_command(command, &responder);
   const size_t edge_count = BeginCommand(command).get_edge_count();
   absl::InlinedVector<ListId, 1> long_lists;

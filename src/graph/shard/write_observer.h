@@ -57,6 +57,8 @@ class WriteObserver {
   // Returns false while the edge loads. `list` keeps the list of the previous edge.
   bool observe_edge(const BeginHeader& header, size_t index, BeginEdge& edge,
                     std::optional<ForwardList>& list);
+  // Reads the properties that the write of the present `edge` replaces, for the change stream.
+  bool observe_properties(const EdgeId& edge);
   void propose_index(const ListId& id);
   bool observe_restore(std::span<char> command);
   bool propose_undo(std::span<char> command, const kv::Responder* responder);
@@ -64,6 +66,7 @@ class WriteObserver {
   ShardState& state_;
   kv::UnappliedKeys<ListId, UnappliedList> lists_;  // Only undivided ones.
   absl::InlinedVector<ObservedRun, 1> runs_;
+  std::string previous_properties_;  // Of the command that was last observed.
 };
 
 }  // namespace hivegraph::graph

@@ -24,14 +24,17 @@ bool ClientDeadline::read_options(ArgumentReader& arguments, std::string_view fl
   return has_flag;
 }
 
-std::optional<kv::WriteDeadline> ClientDeadline::limit_request(Request& request) const {
+std::optional<kv::WriteOptions> ClientDeadline::limit_request(Request& request) const {
+  const Session& session = request.get_session();
+  const std::string_view origin = session.name.empty() ? session.user_name : session.name;
   const Reactor& reactor = request.get_services().reactor;
   const WallTime now = reactor.get_wall_time();
   // A later deadline shortens nothing, and could overflow a WallTime.
   const uint64_t max_time_ms = (now + 24h).time_since_epoch() / 1ms;
-  if (unix_time_ms_ > max_time_ms) return request.get_write_deadline();
+  if (unix_time_ms_ > max_time_ms) return kv::WriteOptions(request.get_write_deadline(), origin);
   const Duration remaining = WallTime(std::chrono::milliseconds(unix_time_ms_)) - now;
-  if (remaining > 0s) return request.get_write_deadline(reactor.get_time() + remaining);
+  if (remaining > 0s)
+    return kv::WriteOptions(request.get_write_deadline(reactor.get_time() + remaining), origin);
   request.fail(ErrorKind::Unavailable, fmt::format("DEADLINE {} has passed", unix_time_ms_));
   return std::nullopt;
 }

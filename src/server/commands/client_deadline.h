@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "kv/write_options.h"
 #include "server/frontend/request.h"
 
 namespace hivegraph::server {
@@ -16,8 +17,9 @@ class ClientDeadline {
   // that is not empty. Returns whether `flag` is among them.
   bool read_options(ArgumentReader& arguments, std::string_view flag = "");
 
-  // Returns the earlier of this deadline and that of `request`. Fails `request` if it has passed.
-  std::optional<kv::WriteDeadline> limit_request(Request& request) const;
+  // Returns the earlier of this deadline and that of `request`, with the name of its client. Fails
+  // `request` if it has passed.
+  std::optional<kv::WriteOptions> limit_request(Request& request) const;
 
  private:
   uint64_t unix_time_ms_ = UINT64_MAX;
