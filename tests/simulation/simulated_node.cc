@@ -42,7 +42,7 @@ cluster::NodeOptions SimulatedNode::make_options() {
     options.join_addresses.push_back(format_peer_address(get_host_name(index)));
   }
   options.store.key_spaces[graph::key_space_prefix] = graph_node_->get_state_machine_factory();
-  options.store.key_spaces[kv::user_key_prefix] = kv::create_key_value_state_machine;
+  options.store.key_spaces[kv::user_key_prefix] = graph_node_->get_key_value_factory();
   if (machine_.scheduler.draw_boolean(0.3)) options.store.max_recovered_log_bytes = 2 * kibibyte;
   options.store.run_temporary_runtime = run_temporary_runtime;
   options.key_space_policies[graph::key_space_prefix] = {graph::get_initial_split_keys,

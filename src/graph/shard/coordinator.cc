@@ -3,6 +3,7 @@
 #include <array>
 
 #include "base/containers.h"
+#include "graph/shard/lost_write.h"
 #include "trace/forwarded_trace.h"
 
 namespace hivegraph::graph {
@@ -136,7 +137,11 @@ void Coordinator::receive_write(const kv::Request& request) {
   if (step == WriteStep::Commit) record_direct_reply(request);
   ByteBuffer& buffer = context_.command_buffer;
   buffer.clear();
-  append_command(WriteCommand(request.payload), request.is_retry, buffer);
+  const WriteCommand write(request.payload);
+  append_command(write, request.is_retry, buffer);
+  if (write.get_header().has_origin != 0 && state_.changes.needs_commit_time()) {
+    kv::append_field(buffer, kv::CommandField::Origin, write.get_origin());
+  }
   const std::span command(buffer.data(), buffer.size());
   if (step == WriteStep::Begin) return propose_begin(command, request.responder, {});
   propose_confirmations();
@@ -286,6 +291,11 @@ void Coordinator::propose_released_writes() {
 bool Coordinator::refuse_if_memory_is_full(const kv::Request& request) {
   // Refusing a retry would leave its outcome unknown.
   if (request.is_retry) return false;
+  if (state_.changes.needs_commit_time()) {
+    const absl::Status status = state_.changes.admit_write(
+        /*is_removal=*/WriteCommand(request.payload).get_header().is_add == 0);
+    if (!status.ok()) return refuse_for_memory(request, status);
+  }
   const size_t limit_bytes = context_.common.options.write_state_bytes;
   const size_t used_bytes = count_limited_outcome_bytes(context_, limit_bytes);
   if (request.priority == kv::Priority::Bulk &&
@@ -294,9 +304,16 @@ bool Coordinator::refuse_if_memory_is_full(const kv::Request& request) {
     return true;
   }
   if (used_bytes < limit_bytes) return false;
-  state_.shard.send_error(request.responder,
-                          absl::ResourceExhaustedError(
-                              fmt::format("recent writes fill write_state_bytes={}", limit_bytes)));
+  return refuse_for_memory(request, absl::ResourceExhaustedError(fmt::format(
+                                        "recent writes fill write_state_bytes={}", limit_bytes)));
+}
+
+bool Coordinator::refuse_for_memory(const kv::Request& request, const absl::Status& error) {
+  if (request.priority == kv::Priority::Bulk) {
+    send_stalled_reply(request);
+  } else {
+    state_.shard.send_error(request.responder, error);
+  }
   return true;
 }
 
@@ -674,20 +691,25 @@ void Coordinator::propose_outcome(Intent& intent, WriteStep step) {
 }
 
 // The write can have been acknowledged, so an intact range keeps it, and the repair completes it.
-// An intent in a range that has ever had a loss follows the reverse link, and leaves a forward link
-// in another shard to decide for itself. That keeps a copy of a whole cluster consistent, although
-// its ranges record and end their losses at different times.
+// After a loss of this range, a forward link in another shard decides for itself.
 void Coordinator::finalize_lost_write(Intent& intent) {
-  const SectionKind kind = intent.records.index_entry ? SectionKind::Index : SectionKind::Forward;
-  const auto covers_intent = [&](const Loss& loss) {
-    return loss.range.contains(intent.get_key(kind).view());
+  if (precedes_own_loss(state_, intent)) return propose_local_outcome(intent, WriteStep::Abort);
+  if (intent.is_prepared) return propose_outcome(intent, WriteStep::Confirm);
+  intent.phase = IntentPhase::Requested;
+  intent.request_time = MonotonicTime::max();
+  auto on_checked = [weak = weak_from_this(), id = intent.id](absl::StatusOr<bool> can_commit) {
+    const std::shared_ptr<Coordinator> self = weak.lock();
+    Intent* checked = self ? self->state_.intents.find_intent(id) : nullptr;
+    if (checked == nullptr || checked->phase != IntentPhase::Requested) return;
+    if (can_commit.ok()) {
+      return self->propose_outcome(*checked, *can_commit ? WriteStep::Confirm : WriteStep::Abort);
+    }
+    checked->phase = IntentPhase::Idle;
+    self->schedule_retry();
   };
-  if (state_.shard.has_unrecorded_loss() ||
-      std::ranges::any_of(state_.loss_set.losses, covers_intent)) {
-    propose_local_outcome(intent, WriteStep::Abort);
-  } else {
-    propose_outcome(intent, WriteStep::Confirm);
-  }
+  check_forward_link(context_.common.router, intent,
+                     context_.common.reactor.get_time() + unreachable_timeout,
+                     std::move(on_checked));
 }
 
 void Coordinator::propose_local_outcome(Intent& intent, WriteStep step) {
