@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "base/status.h"
 #include "graph/write_messages.h"
 #include "storage/rows.h"
 
@@ -57,10 +58,26 @@ struct CommandHeader {
 };
 static_assert(sizeof(CommandHeader) == 32 && sizeof(EdgeRecord) == 24);
 
-// Rows that a translation reads and changes.
+// Rows that a translation reads and changes. It neither counts nor samples them.
 class MutableRows : public storage::RowReader {
  public:
   virtual void apply_batch(const storage::MutationBatch& batch) = 0;
+
+  std::optional<uint64_t> count_rows(const storage::PackedRange& /*range*/) final {
+    fail_unused_read();
+  }
+  std::optional<uint64_t> estimate_row_count(const storage::PackedRange& /*range*/) final {
+    fail_unused_read();
+  }
+  std::optional<std::vector<storage::RowSample>> sample_rows(const storage::PackedRange& /*range*/,
+                                                             size_t /*max_count*/) final {
+    fail_unused_read();
+  }
+
+ protected:
+  [[noreturn]] static void fail_unused_read() {
+    fail_check(__FILE__, __LINE__, "the translation of old commands has no use for this read");
+  }
 };
 
 // Applies `command` to `state` and `rows`, and appends its translation to `output`. It skips the

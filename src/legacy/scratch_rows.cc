@@ -21,10 +21,6 @@ class VisitorSink final : public slices::RowSink {
   absl::FunctionRef<bool(std::string_view, std::string_view)> visit_;
 };
 
-[[noreturn]] void fail_unused_read() {
-  fail_check(__FILE__, __LINE__, "the translation of old commands has no use for this read");
-}
-
 }  // namespace
 
 ScratchRows::ScratchRows(slices::SliceDirectory& directory, const EngineReader& engine,
@@ -201,19 +197,6 @@ absl::StatusOr<bool> ScratchRows::scan_slice(const StoredSlice& slice, const Key
     }
   }
   return true;
-}
-
-std::optional<uint64_t> ScratchRows::count_rows(const storage::PackedRange& /*range*/) {
-  fail_unused_read();
-}
-
-std::optional<uint64_t> ScratchRows::estimate_row_count(const storage::PackedRange& /*range*/) {
-  fail_unused_read();
-}
-
-std::optional<std::vector<storage::RowSample>> ScratchRows::sample_rows(
-    const storage::PackedRange& /*range*/, size_t /*max_count*/) {
-  fail_unused_read();
 }
 
 }  // namespace hivegraph::legacy

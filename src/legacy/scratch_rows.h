@@ -36,10 +36,6 @@ class ScratchRows final : public graph::legacy::MutableRows {
   std::optional<std::string_view> find_row(std::string_view key) override;
   std::optional<size_t> read_rows(const storage::PackedRange& range, storage::KeyOrder order,
                                   size_t limit, ByteBuffer& output) override;
-  std::optional<uint64_t> count_rows(const storage::PackedRange& range) override;
-  std::optional<uint64_t> estimate_row_count(const storage::PackedRange& range) override;
-  std::optional<std::vector<storage::RowSample>> sample_rows(const storage::PackedRange& range,
-                                                             size_t max_count) override;
 
  private:
   using RowVisitor = absl::FunctionRef<bool(std::string_view key, std::string_view value)>;
