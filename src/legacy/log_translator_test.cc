@@ -129,7 +129,8 @@ TEST_F(LogTranslatorTest, ConditionsSeeTheWritesOfAbsorbedShardsAcrossASplit) {
 
 TEST_F(LogTranslatorTest, FinishesTheEntryThatTheCheckpointHasDivided) {
   const raft::Position position = append_writes(
-      1, {{expiry, 1, {Put, "kb", "applied"}}, {expiry, 2, {CompareAndSwap, "ka", "new", "stored"}}});
+      1,
+      {{expiry, 1, {Put, "kb", "applied"}}, {expiry, 2, {CompareAndSwap, "ka", "new", "stored"}}});
   append_writes(1, {{expiry, 3, {CompareAndSwap, "ka", "later", "new"}}});
   append_writes(2, {{expiry, 4, {Put, "kz", "unapplied"}}});
   ASSERT_TRUE(translate_all(/*applied_command_count=*/1));

@@ -72,9 +72,11 @@ class OldStore {
     state = kv::read_checkpoints(*directory, 2).value();
     Contents contents{.reactor_state = encode(state.reactor_state)};
     const auto segments = storage::SegmentDirectory::open_directory(disk, {path + "/log"}).value();
-    contents.log_position = storage::recover_log(segments, [&](std::string_view record) {
-                              return kv::replay_log_record(record, state);
-                            }).value().end_position;
+    contents.log_position =
+        storage::recover_log(
+            segments, [&](std::string_view record) { return kv::replay_log_record(record, state); })
+            .value()
+            .end_position;
     for (const auto& [shard, stored] : state.replicas) {
       contents.replicas[shard] = encode(stored.record) + stored.machine_state;
       const std::vector<KeyRange> ranges = read_image_rows(*directory, stored.rows, contents.rows);
@@ -290,8 +292,7 @@ bool upgrade_damaged_store(OldStore& store, size_t node_index) {
   for (const auto& [shard, stored] : store.state.replicas) {
     const raft::PersistentState& raft = stored.record.raft;
     const auto& all_entries = intact_store.state.replicas.at(shard).record.raft.entries;
-    EXPECT_TRUE(encode(raft.entries) ==
-                encode(std::span(all_entries).first(raft.entries.size())));
+    EXPECT_TRUE(encode(raft.entries) == encode(std::span(all_entries).first(raft.entries.size())));
     if (raft.entries.size() == all_entries.size()) continue;
     EXPECT_GE(raft.hard_state.vote_floor, all_entries.back().position);
     EXPECT_EQ(raft.hard_state.is_damaged, stored.record.state.has_value());

@@ -156,12 +156,13 @@ absl::Status SimulatedDisk::rename_path(const std::string& source, const std::st
     return absl::FailedPreconditionError(fmt::format("directory {} is not empty", target));
   }
   const InodeMap tree = find_tree(source);
-  RETURN_IF_ERROR(remove_path(source));
+  RETURN_IF_ERROR(admit_mutation(/*needs_space=*/false));
   for (const auto& [path, inode] : tree) {
+    inodes_.erase(path);
     inodes_[normalize_path(target) + path.substr(tree.begin()->first.size())] = inode;
   }
   update_change_time(*source_inode);
-  return absl::OkStatus();
+  return sync_parent_directory(source);
 }
 
 absl::Status SimulatedDisk::remove_path(const std::string& path) {
