@@ -65,6 +65,21 @@ TEST_F(CopiedStoreTest, VotesInLaterSplitThatItReceivesBySnapshot) {
   EXPECT_EQ(get_statistics(2).installed_snapshot_count, 2U);
 }
 
+// With a second restored voter, such a quarantine would end with a loss that has not occurred.
+TEST_F(CopiedStoreTest, LeavesTheQuarantineOfALaterSplitUnderAStableLeader) {
+  start_with_stopped_copy();
+  expect_admin_success({.operation = AdminOperation::Split, .split_key = "km"});
+  put_rows(200);
+  simulation_.run_for(1s);
+  start_node(2);
+  simulation_.get_network().set_link_blocked(get_host(1), get_host(2), true);
+  simulation_.get_network().set_link_blocked(get_host(2), get_host(1), true);
+  simulation_.run_for(5s);
+  const std::vector<ShardStatus> replicas = nodes_[2]->get_store().list_replicas();
+  ASSERT_EQ(replicas.size(), 2);
+  for (const ShardStatus& replica : replicas) EXPECT_FALSE(replica.is_quarantined);
+}
+
 TEST_F(CopiedStoreTest, VotesInLaterSplitOfMergedRange) {
   start_with_stopped_copy();
   start_node(2);

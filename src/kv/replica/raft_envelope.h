@@ -15,7 +15,8 @@ struct RaftEnvelope {
   raft::Index replicated_index = 0;  // Every member holds the committed entries up to here.
   // With a ReadConfirmed that makes its sender a witness; see ReadConfirmer. Otherwise zero.
   uint64_t vote_epoch = 0;
-  std::shared_ptr<const ShardDescriptor> descriptor;  // With a pre-vote, for ShardLineage.
+  // With a pre-vote or a report, for ShardLineage.
+  std::shared_ptr<const ShardDescriptor> descriptor;
   uint32_t sync_us = 0;  // With an AppendAccepted, for traces: the duration of the last log sync.
 };
 

@@ -303,7 +303,8 @@ void Replica::flush_raft_output(bool force_log_record) {
   const raft::Index replicated_index = raft_.is_leader() ? get_replicated_index() : 0;
   for (raft::Message& message : output.messages) {
     RaftEnvelope envelope{name_.shard, name_.lane, std::move(message), replicated_index};
-    if (envelope.message.kind == raft::MessageKind::PreVote) {
+    if (envelope.message.kind == raft::MessageKind::PreVote ||
+        envelope.message.kind == raft::MessageKind::Report) {
       envelope.descriptor = std::make_shared<const ShardDescriptor>(get_descriptor());
     }
     // The epoch has risen if the term has changed since the message was created.
