@@ -75,6 +75,27 @@ TEST_F(RestoredReplicaTest, KnownIssueCopiesFromJustAfterADecommissionWaitForTha
   EXPECT_EQ(get_value(0, "key").value_or("error"), "old");
 }
 
+TEST_F(RestoredReplicaTest, CopiesDoNotWaitForAPeerThatNeverRegistered) {
+  create_cluster_with_key(3, /*replication_factor=*/3);
+  // The new node connects to all members, but cannot register while the metadata cannot be written.
+  for (const size_t index : {0, 1, 2}) nodes_[index].machine.disk.set_stalled(true);
+  add_nodes(1);
+  nodes_[3].machine.disk.set_stalled(true);
+  simulation_.run_for(200ms);
+  crash_node(3);
+  for (const size_t index : {0, 1, 2}) nodes_[index].machine.disk.set_stalled(false);
+  simulation_.run_for(10s);
+  ASSERT_EQ(get_status().nodes.size(), 3);
+  for (const size_t index : {0, 1, 2}) crash_node(index);
+  for (const size_t index : {0, 1, 2}) {
+    simulation::SimulatedDisk& disk = nodes_[index].machine.disk;
+    disk.restore_image(disk.copy_image(), simulation::RestoreLevel::File);
+    start_node(index);
+  }
+  simulation_.run_for(20s);
+  EXPECT_EQ(get_value(0, "key").value_or("error"), "old");
+}
+
 TEST_F(RestoredReplicaTest, FormerSoleVoterServesNoOldValue) {
   create_cluster_with_key(2, /*replication_factor=*/1);
   const size_t source = list_voter_indexes(get_shard()).at(0);

@@ -71,7 +71,35 @@ Task<> SoleVoterCheck::check_periodically() {
       if (!(co_await register_voter(node, routes)).ok())
         unregistered_voters_[node] = std::move(routes);
     }
+    if (shards.empty()) co_await forget_unregistered_peers();
     co_await sleep_for(context_.reactor, retry_interval);
+  }
+}
+
+absl::btree_set<NodeId> SoleVoterCheck::list_unregistered_peers() const {
+  absl::btree_set<NodeId> peers = list_peers();
+  for (const NodeRecord& node : cache_.get_view()->nodes) peers.erase(node.id);
+  if (peers.empty()) return peers;
+  for (const NodeId voter : cache_.get_metadata().select_voters(peers)) peers.erase(voter);
+  return peers;
+}
+
+// A peer that has connected and then lost its disk or left, all before it could register, would
+// keep the shards of a later copy waiting forever. It holds no replica, because a node gets one
+// only once it has registered. A quarantine means that the metadata may have forgotten a
+// registration.
+Task<> SoleVoterCheck::forget_unregistered_peers() {
+  std::vector<NodeId> silent_peers;
+  for (const NodeId peer : list_unregistered_peers()) {
+    const auto survey = co_await peer_client_.call_peer(peer, survey_method, {});
+    if (absl::IsUnavailable(survey.status())) silent_peers.push_back(peer);
+  }
+  if (silent_peers.empty() || !context_.is_serving || context_.has_restored_cache) co_return;
+  const std::vector<kv::ShardStatus> replicas = co_await stores_.list_local_replicas();
+  if (std::ranges::any_of(replicas, &kv::ShardStatus::is_quarantined)) co_return;
+  if (!(co_await client_.refresh_cache()).ok()) co_return;
+  for (const NodeId peer : list_unregistered_peers()) {
+    if (contains(silent_peers, peer)) peer_client_.transport.forget_peer(peer);
   }
 }
 

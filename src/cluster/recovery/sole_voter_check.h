@@ -22,6 +22,8 @@ class SoleVoterCheck {
 
  private:
   absl::btree_set<NodeId> list_peers() const;
+  absl::btree_set<NodeId> list_unregistered_peers() const;
+  Task<> forget_unregistered_peers();
   // Returns the routes of all replicas of the peers. Fails unless every member answers.
   ResultTask<kv::RouteTable> survey_peers();
   StatusTask add_peer_routes(NodeId peer, kv::RouteTable& routes);
