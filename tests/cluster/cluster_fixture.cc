@@ -28,7 +28,7 @@ ClusterFixture::ClusterFixture() {
   options_.data_directory = "/data";
   options_.join_addresses = {"node0:1", "node1:1", "node2:1"};
   options_.store.key_spaces[kv::user_key_prefix] = kv::create_key_value_state_machine;
-  options_.store.cache_size_bytes = 4 * mebibyte;
+  options_.store.memory_bytes = 4 * mebibyte;
   options_.log.segment_size_bytes = 64 * kibibyte;
   options_.initial_names = {"first"};
   options_.key_space_policies[kv::user_key_prefix] = {
@@ -52,9 +52,6 @@ void ClusterFixture::add_nodes(size_t node_count) {
     node.options.boot_id = host;
     node.options.client_address = host + ":2";
     node.options.failure_domain = fmt::format("domain{}", index / nodes_per_domain_);
-    node.options.open_engine = [&disk = node.machine.disk](const std::string& directory) {
-      return simulation::open_memory_engine(disk, directory);
-    };
     start_node(index);
   }
 }
@@ -85,6 +82,25 @@ void ClusterFixture::start_node(size_t index) {
     status = try_start_node(index);
   }
   ASSERT_EQ(status, absl::OkStatus());
+}
+
+void ClusterFixture::damage_rows(size_t index, const KeyRange& range, kv::DamageState state) {
+  const bool is_running = nodes_[index].node != nullptr;
+  crash_node(index);
+  kv::damage_rows(nodes_[index].machine.disk, "/data/store/slices", range, state);
+  if (is_running) start_node(index);
+}
+
+void ClusterFixture::zero_slice_files(size_t index, std::string_view name_part) {
+  simulation::SimulatedDisk& disk = nodes_[index].machine.disk;
+  const std::vector<std::string> names = disk.list_directory("/data/store/slices").value();
+  size_t file_count = 0;
+  for (const std::string& name : names) {
+    if (name.find(name_part) == std::string::npos) continue;
+    std::ranges::fill(disk.open_inode("/data/store/slices/" + name).value()->content, 0);
+    ++file_count;
+  }
+  ASSERT_GT(file_count, 0);
 }
 
 void ClusterFixture::crash_node(size_t index) {

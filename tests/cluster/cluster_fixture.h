@@ -11,6 +11,7 @@
 
 #include "cluster/node.h"
 #include "kv/key_value_service.h"
+#include "kv/testing/row_damage.h"
 #include "simulated_runtime/simulation.h"
 
 namespace hivegraph::cluster {
@@ -38,6 +39,11 @@ class ClusterFixture : public testing::Test {
   absl::Status try_start_node(size_t index);
   void start_node(size_t index);
   void crash_node(size_t index);
+  // Restarts the node if it runs.
+  void damage_rows(size_t index, const KeyRange& range,
+                   kv::DamageState state = kv::DamageState::Known);
+  // Overwrites the node's bases, delta files or manifests whose names contain `name_part`.
+  void zero_slice_files(size_t index, std::string_view name_part);
 
   // Calls a member of Administration on a node's last reactor and waits for the result.
   template <typename Result, typename Method, typename... Arguments>

@@ -3,13 +3,7 @@
 namespace hivegraph::cluster {
 namespace {
 
-class DamageTest : public ClusterFixture {
- protected:
-  void corrupt_shard(size_t index) {
-    const KeyRange range = find_shard(kv::user_key_prefix + std::string("key")).range;
-    nodes_[index].machine.disk.corrupt_rows("/data", range, /*is_known=*/true);
-  }
-};
+using DamageTest = ClusterFixture;
 
 TEST_F(DamageTest, StatusReportsShardAsUnderReplicatedUntilTheSnapshotArrives) {
   options_.store.snapshot_bytes_per_second = 16 * kibibyte;
@@ -17,7 +11,7 @@ TEST_F(DamageTest, StatusReportsShardAsUnderReplicatedUntilTheSnapshotArrives) {
   put_all_keys("value");
   ASSERT_EQ(put_value(0, "key", std::string(64 * kibibyte, 'v')), absl::OkStatus());
   simulation_.run_for(2s);
-  corrupt_shard(2);
+  damage_rows(2, find_shard("kkey").range);
   simulation_.run_for(3s);
   EXPECT_EQ(get_status().under_replicated_shard_count, 1);
   EXPECT_EQ(get_status().unavailable_shard_count, 0);
@@ -30,7 +24,9 @@ TEST_F(DamageTest, StatusReportsShardAsUnderReplicatedUntilTheSnapshotArrives) {
 TEST_F(DamageTest, ShardWithoutIntactReplicaStaysUnavailableAcrossRestarts) {
   create_cluster(3);
   ASSERT_EQ(put_value(0, "key", "value"), absl::OkStatus());
-  for (const size_t index : {0, 1, 2}) corrupt_shard(index);
+  const KeyRange range = find_shard("kkey").range;
+  for (const size_t index : {0, 1, 2}) crash_node(index);
+  for (const size_t index : {0, 1, 2}) damage_rows(index, range);
   for (int round = 0; round < 2; ++round) {
     for (const size_t index : {0, 1, 2}) crash_node(index);
     for (const size_t index : {0, 1, 2}) start_node(index);

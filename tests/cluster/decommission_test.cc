@@ -19,7 +19,7 @@ class DecommissionTest : public ClusterFixture {
 
   void restart_with_new_id() {
     crash_node(3);
-    ASSERT_TRUE(nodes_[3].machine.disk.corrupt_file("/data/store/engine"));
+    zero_slice_files(3, "manifest-");
     start_node(3);
     const NodeId id = nodes_[3].node->get_id();
     ASSERT_NE(fmt::format("{}", id), original_id_);

@@ -130,7 +130,7 @@ TEST_F(DiskTest, StatusReportsAQuarantinedVoterAsLagging) {
 TEST_F(DiskTest, NewClusterKeepsTheRetiredStoresOfThePreviousOne) {
   for (const size_t index : {0, 1, 2}) {
     crash_node(index);
-    ASSERT_TRUE(nodes_[index].machine.disk.corrupt_file("/data/store/engine"));
+    zero_slice_files(index, "manifest-");
   }
   for (const size_t index : {0, 1, 2}) start_node(index);
   ASSERT_THAT(initialize_cluster(0).ToString(), testing::HasSubstr("shard recover"));
@@ -152,7 +152,7 @@ TEST_F(DiskTest, NewClusterKeepsTheRetiredStoresOfThePreviousOne) {
 
   // A later repair removes only the store that it retired.
   crash_node(2);
-  ASSERT_TRUE(get_disk().corrupt_file("/data/store/engine"));
+  zero_slice_files(2, "manifest-");
   start_node(2);
   simulation_.run_for(15s);
   EXPECT_THAT(get_disk().list_directory("/data").value(), ElementsAre("retired-1", "store"));
@@ -301,64 +301,38 @@ TEST_P(SnapshotRestoreTest, ShardsThatSplitAndMovedBetweenTheSnapshotsAreRecover
 INSTANTIATE_TEST_SUITE_P(Levels, SnapshotRestoreTest,
                          testing::Values(RestoreLevel::File, RestoreLevel::Block));
 
-// Damage in a block that only a write reads.
-class UnwritableEngine final : public storage::Engine {
- public:
-  explicit UnwritableEngine(std::unique_ptr<storage::Engine> engine) : engine_(std::move(engine)) {}
-
-  absl::Status get_values(std::span<const std::string_view> keys,
-                          storage::ScanVisitor visit) override {
-    return engine_->get_values(keys, visit);
-  }
-  bool may_contain(std::string_view key) const override { return engine_->may_contain(key); }
-  std::shared_ptr<const storage::EngineSnapshot> create_snapshot() override {
-    return engine_->create_snapshot();
-  }
-  std::unique_ptr<storage::BatchWriter> create_batch() override {
-    return std::make_unique<Batch>();
-  }
-
- private:
-  struct Batch final : storage::BatchWriter {
-    absl::Status put(std::string_view, std::string_view) override { return absl::OkStatus(); }
-    absl::Status patch(std::string_view, std::string_view) override { return absl::OkStatus(); }
-    absl::Status delete_range(const KeyRange&) override { return absl::OkStatus(); }
-    absl::Status commit() override { return absl::DataLossError("block checksum mismatch"); }
-  };
-
-  std::unique_ptr<storage::Engine> engine_;
-};
-
-TEST_F(DiskTest, CopyThatProvesDamagedAfterOpeningReplacesThePreviousIdentity) {
+TEST_F(DiskTest, CopyWithALostManifestReplacesThePreviousIdentity) {
   crash_node(2);
   get_disk().restore_image(get_disk().copy_image(), RestoreLevel::File);
-  bool is_damaged = true;
-  nodes_[2].options.open_engine = [&](const std::string& directory) {
-    auto engine = simulation::open_memory_engine(get_disk(), directory).value();
-    if (std::exchange(is_damaged, false))
-      engine = std::make_unique<UnwritableEngine>(std::move(engine));
-    return engine;
-  };
+  zero_slice_files(2, "manifest-");
   ASSERT_NO_FATAL_FAILURE(start_node(2));
   expect_replacement("old");
 }
 
 TEST_F(DiskTest, CorruptStoreOnAFullDiskReportsBothCauses) {
   crash_node(2);
-  get_disk().restore_image(get_disk().copy_image(), RestoreLevel::File);
-  nodes_[2].options.open_engine = [&](const std::string& directory) {
-    auto engine = simulation::open_memory_engine(get_disk(), directory).value();
-    get_disk().set_full(true);
-    engine = std::make_unique<UnwritableEngine>(std::move(engine));
-    return engine;
-  };
-  EXPECT_THAT(try_start_node(2).ToString(),
-              testing::ContainsRegex("checksum mismatch.*cannot be replaced: no space"));
+  get_disk().set_full(true);
+  const DataDirectory directory(get_disk(), "/data");
+  EXPECT_THAT(
+      directory.invalidate_on_data_loss(absl::DataLossError("checksum mismatch")).ToString(),
+      testing::ContainsRegex("checksum mismatch.*cannot be replaced: no space"));
+}
+
+TEST_F(DiskTest, CorruptStoreIsReplacedOnlyOnceTheDiskHasSpace) {
+  crash_node(2);
+  zero_slice_files(2, "manifest-");
+  get_disk().set_full(true);
+  EXPECT_THAT(try_start_node(2).ToString(), testing::HasSubstr("no space"));
+  EXPECT_THAT(get_disk().list_directory("/data").value(), ElementsAre("store"));
+  crash_node(2);
+  get_disk().set_full(false);
+  start_node(2);
+  expect_replacement("old");
 }
 
 TEST_F(DiskTest, RepairKeepsCopiesOfTheRetiredStore) {
   crash_node(2);
-  ASSERT_EQ(get_disk().remove_path("/data/store/engine"), absl::OkStatus());
+  ASSERT_EQ(get_disk().remove_path("/data/store/slices"), absl::OkStatus());
   start_node(2);
   const simulation::DiskImage image = get_disk().copy_image();
   const std::string source = "/data/retired-1";
@@ -408,13 +382,15 @@ TEST_F(DiskTest, RaisesTheFormatVersionBeforeOpeningTheEngine) {
   const std::string path = "/data/store/identity";
   const std::string identity = read_record_payload(get_disk(), path).value();
   ASSERT_EQ(write_record_file(get_disk(), path, identity, 1), absl::OkStatus());
-  uint32_t format_version = 0;
-  nodes_[2].options.open_engine = [&](const std::string& directory) {
-    format_version = load_value<uint32_t>(get_disk().read_file(path)->data());
-    return simulation::open_memory_engine(get_disk(), directory);
-  };
+  // A malformed layout ends the start at the first access of the engine.
+  const std::string layout_path = "/data/store/slices/layout";
+  const std::string layout = get_disk().read_file(layout_path).value();
+  ASSERT_TRUE(slices::write_mirrored_file(get_disk(), layout_path, "?").ok());
+  EXPECT_FALSE(try_start_node(2).ok());
+  EXPECT_EQ(load_value<uint32_t>(get_disk().read_file(path)->data()), 7);
+  crash_node(2);
+  ASSERT_EQ(get_disk().write_file(layout_path, layout), absl::OkStatus());
   start_node(2);
-  EXPECT_EQ(format_version, 7);
   expect_catch_up("old");
 }
 
@@ -422,12 +398,12 @@ class DamagedFileTest : public DiskTest, public testing::WithParamInterface<std:
 
 TEST_P(DamagedFileTest, CorruptStoreReplacesThePreviousIdentity) {
   crash_node(2);
-  ASSERT_TRUE(get_disk().corrupt_file("/data/store/" + GetParam()));
+  zero_slice_files(2, GetParam());
   start_node(2);
   expect_replacement("old");
 }
 
-INSTANTIATE_TEST_SUITE_P(Files, DamagedFileTest, testing::Values("engine"));
+INSTANTIATE_TEST_SUITE_P(Files, DamagedFileTest, testing::Values("manifest-", "layout"));
 
 TEST_F(DiskTest, StoreWithTruncatedLogReplacesThePreviousIdentity) {
   crash_node(2);
@@ -447,7 +423,7 @@ TEST_P(MissingFileTest, IncompleteStoreReplacesThePreviousIdentity) {
   expect_replacement("old");
 }
 
-INSTANTIATE_TEST_SUITE_P(Files, MissingFileTest, testing::Values("log", "engine"));
+INSTANTIATE_TEST_SUITE_P(Files, MissingFileTest, testing::Values("log", "slices", "slices/layout"));
 
 TEST_F(DiskTest, StoreWithoutAnIntactIdentityFileReplacesThePreviousIdentity) {
   crash_node(2);
@@ -481,6 +457,20 @@ TEST_P(SmallFileTest, RemovalOnEveryNodeLosesNoStore) {
 INSTANTIATE_TEST_SUITE_P(Files, SmallFileTest,
                          testing::Values("identity", "identity-2", "progress", "progress-2",
                                          "log/FORMAT"));
+
+TEST_F(DiskTest, OneDamagedCopyInEachManifestLosesNoStore) {
+  for (const size_t index : {0, 1, 2}) {
+    crash_node(index);
+    simulation::SimulatedDisk& disk = nodes_[index].machine.disk;
+    for (const auto& [path, inode] : disk.copy_image()) {
+      if (path.find("/manifest-") == std::string::npos && !path.ends_with("/layout")) continue;
+      std::string& content = disk.open_inode(path).value()->content;
+      content.replace(index % 2 * content.size() / 2, content.size() / 2, content.size() / 2, '?');
+    }
+  }
+  for (const size_t index : {0, 1, 2}) start_node(index);
+  expect_catch_up("old");
+}
 
 TEST_F(DiskTest, CopyWithDamagedMetadataKeepsItsStore) {
   crash_node(2);

@@ -129,7 +129,7 @@ TEST_F(MembershipTest, NodeWithARetiredStoreRejoinsWhenItIsTheOnlyJoinAddress) {
   create_cluster(3);
   put_all_keys("value");
   crash_node(0);
-  ASSERT_EQ(nodes_[0].machine.disk.remove_path("/data/store/engine"), absl::OkStatus());
+  ASSERT_EQ(nodes_[0].machine.disk.remove_path("/data/store/slices"), absl::OkStatus());
   start_node(0);
 
   expect_one_cluster();

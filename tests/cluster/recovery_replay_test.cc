@@ -1,13 +1,12 @@
 // Recoveries that combine the logs and the rows of several stores.
 #include "cluster/recovery_fixture.h"
-#include "kv/testing/appending_state_machine.h"
 
 namespace hivegraph::cluster {
 namespace {
 
 class RecoveryReplayTest : public RecoveryTest {
  protected:
-  // The engines hold the old values, and no later change.
+  // The checkpoints hold the old values, and no later change.
   void SetUp() override {
     options_.store.checkpoint_interval = 200ms;
     create_loaded_cluster();
@@ -69,10 +68,7 @@ TEST_F(RecoveryReplayTest, DamagedReplicasSupplyTheWritesAfterSplitsAndMerges) {
   for (const size_t index : {0, 1, 2}) {
     crash_node(index);
     const std::string key = "k" + keys_[index];
-    get_disk(index).corrupt_rows("/data", {key.substr(0, 2), key + "z"}, /*is_known=*/true);
-    // KV commands read nothing, so this makes the damage stop the replay at the first split.
-    nodes_[index].options.store.packed_row_formats[kv::user_key_prefix] =
-        std::make_shared<kv::AppendingFormat>(/*is_blocked=*/false, key.substr(0, 2));
+    damage_rows(index, {key.substr(0, 2), key + "z"});
   }
   restart_and_recover({0, 1, 2});
   EXPECT_TRUE(wait_until_healthy(30s));
@@ -95,7 +91,7 @@ TEST_F(RecoveryReplayTest, EntryOfADamagedReplicaBridgesTheGapInARetiredLog) {
   simulation_.run_for(1s);
   for (const size_t index : {0, 1, 2}) crash_node(index);
   overwrite_logged_value(1, "damaged-value");
-  get_disk(2).corrupt_rows("/data", {"k\x08", "k\x10"}, /*is_known=*/true);
+  damage_rows(2, {"k\x08", "k\x10"});
   restart_and_recover({1, 2});
   EXPECT_EQ(get_value(2, "\x09-first").value_or("error"), "damaged-value");
 }
@@ -104,7 +100,7 @@ TEST_F(RecoveryReplayTest, EntriesOfOtherNodesContinueARemnant) {
   crash_node(1);
   put_new_keys();
   for (const size_t index : {0, 2}) crash_node(index);
-  get_disk(2).corrupt_rows("/data", {"k\x08", "k\x10"}, /*is_known=*/true);
+  damage_rows(2, {"k\x08", "k\x10"});
   invalidate_store(2);
   start_node(2);
   simulation_.run_for(5s);
@@ -138,7 +134,7 @@ TEST_F(CheckpointedLogRecoveryTest, LogFilesOfADamagedReplicaContinueALaggingOne
   put_new_keys();
   save_checkpoint_and_crash(2);
   crash_node(0);
-  get_disk(2).corrupt_rows("/data", {"k\x08", "k\x12"}, /*is_known=*/true);
+  damage_rows(2, {"k\x08", "k\x12"});
   restart_and_recover({1, 2});
 }
 
@@ -152,7 +148,7 @@ TEST_F(CheckpointedLogRecoveryTest, LogOfAHealthyLeftHalfContinuesTheLostRightHa
   const KeyRange right_range = find_shard("k\x10").range;
   save_checkpoint_and_crash(1);
   crash_node(0);
-  get_disk(1).corrupt_rows("/data", right_range, /*is_known=*/true);
+  damage_rows(1, right_range);
   invalidate_store(2);
   restart_and_recover({1, 2});
 }
@@ -169,7 +165,7 @@ TEST_F(RecoveryTest, RetainedLogOfADamagedReplicaContinuesALaggingOne) {
     simulation_.run_for(3s);
   } while (is_value_logged(2, "retained-value"));
   crash_node(0);
-  get_disk(2).corrupt_rows("/data", {"k\x08", "k\x10"}, /*is_known=*/true);
+  zero_slice_files(2, ".deltas");  // A restart would discard the retained log.
   invalidate_store(1);
   start_node(1);
   ASSERT_GT(recover_shards(2), 0);
@@ -181,7 +177,7 @@ TEST_F(RecoveryReplayTest, EntriesOfARemovedReplicaOutlastARestartBetweenAttempt
   crash_node(1);
   put_new_keys();
   for (const size_t index : {0, 2}) crash_node(index);
-  get_disk(2).corrupt_rows("/data", {"k\x08", "k\x10"}, /*is_known=*/true);
+  damage_rows(2, {"k\x08", "k\x10"});
   nodes_[2].options.store.checkpoint_interval = 200ms;
   start_node(2);
   simulation_.run_for(5s);
@@ -208,9 +204,9 @@ TEST_F(RecoveryReplayTest, RetiredStoreSuppliesRowsFromBothHalvesOfASplit) {
   put_new_keys();
   simulation_.run_for(2s);
   for (const size_t index : {0, 2}) crash_node(index);
-  get_disk(2).corrupt_rows("/data", {"k\x04", "k\x06"}, /*is_known=*/true);
-  get_disk(2).corrupt_rows("/data", {"k\x14", "k\x16"}, /*is_known=*/true);
-  get_disk(1).corrupt_rows("/data", {"k\x0c", "k\x0e"}, /*is_known=*/true);
+  damage_rows(2, {"k\x04", "k\x06"});
+  damage_rows(2, {"k\x14", "k\x16"});
+  damage_rows(1, {"k\x0c", "k\x0e"});
   for (const size_t index : {1, 2}) invalidate_store(index);
   restart_and_recover({1, 2});
 }
@@ -224,7 +220,7 @@ TEST_F(RecoveryReplayTest, WhollyDamagedReplicaDoesNotHideARetiredCopyOnItsNode)
   ASSERT_TRUE(wait_until_healthy(60s));
   const KeyRange range = find_shard("k").range;
   for (const size_t index : {0, 1, 2}) crash_node(index);
-  get_disk(2).corrupt_rows("/data/store", range, /*is_known=*/true);
+  damage_rows(2, range);
   restart_and_recover({2});
 }
 

@@ -158,7 +158,7 @@ TEST_F(RecoveryTest, WritesDoNotExpireAfterRetiredLogsExtendALaggingReplica) {
   simulation_.run_for(2min);
   put_all_keys("later");
   for (const size_t index : {0, 1}) crash_node(index);
-  get_disk(0).corrupt_rows("/data", {"a", "n"}, /*is_known=*/true);
+  damage_rows(0, {"a", "n"});
   invalidate_store(0);
   for (const size_t index : {0, 2}) start_node(index);
   simulation_.run_for(5s);
@@ -207,9 +207,9 @@ TEST_F(RecoveryTest, DamagedReplicasTogetherSupplyEveryKey) {
       {"k", "k\x08"}, {"k\x04", "k\x10"}, {"k\x0c", "k\x18"}};
   for (const size_t index : {0, 1, 2}) {
     crash_node(index);
-    get_disk(index).corrupt_rows("/data", damaged_ranges[index], /*is_known=*/true);
+    damage_rows(index, damaged_ranges[index]);
   }
-  get_disk(0).corrupt_rows("/data", {"k\x14", "k\x1c"});
+  damage_rows(0, {"k\x14", "k\x1c"}, kv::DamageState::Latent);
   for (const size_t index : {0, 1, 2}) start_node(index);
   ASSERT_GT(recover_shards(0), 0);
   expect_all_keys("old");
@@ -223,7 +223,7 @@ TEST_F(RecoveryTest, DamagedReplicaOutranksALaggingOneOutsideItsDamage) {
   for (const char* key : {"\x01", "\x11"}) ASSERT_EQ(put_value(0, key, "new"), absl::OkStatus());
   simulation_.run_for(1s);
   for (const size_t index : {0, 1}) crash_node(index);
-  get_disk(0).corrupt_rows("/data", {"k\x08", "k\x10"}, /*is_known=*/true);
+  damage_rows(0, {"k\x08", "k\x10"});
   for (const size_t index : {0, 2}) start_node(index);
   ASSERT_GT(recover_shards(0), 0);
   for (const char* key : {"\x01", "\x11"}) EXPECT_EQ(get_value(0, key).value_or("error"), "new");
@@ -262,7 +262,7 @@ TEST_F(RecoveryTest, SurvivorWithUnknownDamageYieldsThatRangeToAnother) {
   ASSERT_EQ(put_value(0, "\x01", "new"), absl::OkStatus());
   simulation_.run_for(1s);
   crash_node(0);
-  get_disk(2).corrupt_rows("/data", {"k\x08", "k\x10"});
+  damage_rows(2, {"k\x08", "k\x10"}, kv::DamageState::Latent);
   invalidate_store(1);
   start_node(1);
   ASSERT_GT(recover_shards(2), 0);
@@ -281,7 +281,7 @@ TEST_F(RecoveryTest, DetachedEntriesContinueTheLogOfADamagedReplica) {
     crash_node(index);
     overwrite_logged_value(index, values[index]);
   }
-  get_disk(2).corrupt_rows("/data", {"k\x08", "k\x10"}, /*is_known=*/true);
+  damage_rows(2, {"k\x08", "k\x10"});
   for (const size_t index : {0, 1, 2}) start_node(index);
   ASSERT_GT(recover_shards(2), 0);
   expect_all_keys("new", 2);
@@ -291,7 +291,7 @@ TEST_F(RecoveryTest, ReturningNodesSupplyTheRangeThatTheSurvivorCouldNotRead) {
   options_.store.checkpoint_interval = 200ms;
   create_loaded_cluster();
   for (const size_t index : {0, 1}) crash_node(index);
-  get_disk(2).corrupt_rows("/data", {"k", "k\x08"}, /*is_known=*/true);
+  damage_rows(2, {"k", "k\x08"});
   simulation_.run_for(5s);
   const auto shards = administer<absl::StatusOr<std::vector<kv::ShardDescriptor>>>(
       2, &Administration::recover_shards, list_node_names());

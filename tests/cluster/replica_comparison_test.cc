@@ -1,8 +1,10 @@
 #include "cluster/cluster_fixture.h"
-#include "kv/testing/appending_state_machine.h"
 
 namespace hivegraph::cluster {
 namespace {
+
+// For each row family, a checksum opens one slice and reads its pages.
+constexpr int checksum_job_count = 4;
 
 class ReplicaComparisonTest : public ClusterFixture {
  protected:
@@ -20,12 +22,20 @@ class ReplicaComparisonTest : public ClusterFixture {
     return status->value_or(absl::UnknownError("the comparison is still running"));
   }
 
-  void restart_with_blocked_state_machine(size_t index) {
+  void restart_with_paused_apply(size_t index) {
     crash_node(index);
     simulation_.run_for(5s);
-    // Its replica acknowledges entries, but applies none from the first command on.
-    kv::use_appending_state_machine(nodes_[index].options.store, /*is_blocked=*/true);
+    // Its replica acknowledges entries, but applies none while its deltas cannot be saved.
+    nodes_[index].options.store.memory_bytes = 512 * kibibyte;
     start_node(index);
+    for (size_t reactor = 0; reactor < reactor_count_; ++reactor) {
+      nodes_[index].node->get_store(reactor).drain_leaders([] {});
+    }
+    for (const char* name : {"slice-save", "slice-io"}) {
+      nodes_[index].runtime->set_executor_delay(name, 1h);
+    }
+    ASSERT_EQ(put_value(0, "m", std::string(48 * kibibyte, 'v')), absl::OkStatus());
+    simulation_.run_for(1s);
   }
 };
 
@@ -79,7 +89,7 @@ TEST_F(ReplicaComparisonTest, FailsWithinTwoMinutesIfAReplicaReportsNoChecksum) 
 TEST_F(ReplicaComparisonTest, StopsRetryingIfALiveReplicaAppliesNoEntry) {
   options_.is_balancing_enabled = false;
   create_cluster(3);
-  restart_with_blocked_state_machine(2);
+  restart_with_paused_apply(2);
   ASSERT_TRUE(wait_until_healthy(30s));
   ASSERT_EQ(put_value(0, "m", "value"), absl::OkStatus());
   std::optional<absl::Status> status;
@@ -96,9 +106,11 @@ TEST_F(ReplicaComparisonTest, WaitsForSlowChecksum) {
   create_cluster(3);
   put_all_keys("value");
   for (const TestNode& node : nodes_) {
-    node.runtime->set_executor_delay("bulk", 150s);
+    node.runtime->set_executor_delay("slice-io", 150'000ms / checksum_job_count);
+    const Duration start_time = simulation_.get_elapsed_time();
     EXPECT_EQ(compare_shard(400s), absl::OkStatus());
-    node.runtime->set_executor_delay("bulk", 0s);
+    EXPECT_GE((simulation_.get_elapsed_time() - start_time) / 1s, 150);
+    node.runtime->set_executor_delay("slice-io", 0s);
   }
 }
 
@@ -123,17 +135,17 @@ TEST_F(ReplicaComparisonTest, WaitsForSlowCatchUp) {
 TEST_F(ReplicaComparisonTest, ProgressOfOneReplicaDoesNotExtendTheWaitForABlockedOne) {
   options_.is_balancing_enabled = false;
   create_cluster(3);
-  restart_with_blocked_state_machine(2);
+  restart_with_paused_apply(2);
   ASSERT_TRUE(wait_until_healthy(30s));
   ASSERT_EQ(put_value(0, "m", "value"), absl::OkStatus());
-  nodes_[1].runtime->set_executor_delay("bulk", 30s);
+  nodes_[1].runtime->set_executor_delay("slice-io", 30'000ms / checksum_job_count);
   EXPECT_THAT(compare_shard(101s).ToString(), testing::HasSubstr("did not report its checksum"));
 }
 
 TEST_F(ReplicaComparisonTest, StopsWaitingForAChecksumThatNeverCompletes) {
   options_.is_balancing_enabled = false;
   create_cluster(3);
-  nodes_[2].runtime->set_executor_delay("bulk", 1h);
+  nodes_[2].runtime->set_executor_delay("slice-io", 1h);
   EXPECT_THAT(compare_shard(12min).ToString(), testing::HasSubstr("computing its checksum"));
 }
 

@@ -70,13 +70,13 @@ class SlowNodeControlTest : public ClusterFixture {
 };
 
 TEST_F(SlowNodeControlTest, NamesNodeWhoseCacheMissesAreSlow) {
-  options_.store.cache_size_bytes = mebibyte;
+  options_.store.memory_bytes = mebibyte;
   create_cluster(3);
   for (int index = 0; index < key_count; ++index) {
     ASSERT_EQ(put_value(0, make_key(index), std::string(32 * kibibyte, 'v')), absl::OkStatus());
   }
   expect_no_slow_node(10s, [] {});
-  nodes_[2].runtime->set_executor_delay("load", 20ms);
+  nodes_[2].runtime->set_executor_delay("slice-read", 20ms);
   run_load(10s);
   EXPECT_THAT(list_slowness(), ElementsAre(Slowness::None, Slowness::None, Slowness::Reads));
   EXPECT_LE(count_leaders(2), 2);  // Only the shards whose values are not read stay.

@@ -141,7 +141,7 @@ TEST_F(TransferSpaceTest, FullNodeTakesASnapshotThatFreesSpace) {
   fill_prefix('\x01');
   ASSERT_TRUE(wait_until_healthy(10s));
   nodes_[2].machine.disk.set_free_bytes(get_reserve_bytes() / 4);
-  nodes_[2].machine.disk.corrupt_rows("/data", find_shard("k").range, /*is_known=*/true);
+  damage_rows(2, find_shard("k").range);
   simulation_.run_for(10s);
   ASSERT_EQ(get_status().under_replicated_shard_count, 1);
   for (int index = 0; index < 48; ++index) {

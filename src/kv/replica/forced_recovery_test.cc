@@ -1,6 +1,6 @@
 // Forced recovery of shards.
 #include "kv/replica/forced_recovery.h"
-#include "kv/persistence/shard_scanner.h"
+#include "kv/persistence/replica_extractor.h"
 #include "kv/testing/appending_state_machine.h"
 #include "kv/testing/node_store_fixture.h"
 
@@ -17,51 +17,63 @@ TEST_F(NodeStoreTest, RecoveryOfAnotherShardResetsLeaderOnlyState) {
   EXPECT_EQ(AppendingStateMachine::serving_start_count, 1);
 }
 
-TEST_F(NodeStoreTest, RecoveryOfASnapshotThatEndsInsideAnEntrySkipsNoLaterCommand) {
-  start_cluster();
-  put_rows(1);
-  simulation_.run_for(2 * options_.checkpoint_interval);
-  const ShardDescriptor source = nodes_[2]->get_store().list_replicas().at(0).route.descriptor;
-  for (const size_t index : {0, 1, 2}) nodes_[index].reset();
-  {
-    const auto engine = simulation::open_memory_engine(machines_[2]->disk, "/engine").value();
-    StoredReplica stored = read_stored_replica(*engine->create_snapshot(), source.id).value();
-    ASSERT_TRUE(stored.record.raft.entries.empty());
-    ShardState& state = stored.record.state.value();
-    storage::MutationBatch pending;
-    pending.put_row(storage::RowFamily::General, "kpending", std::string("\0value", 6));
-    expected_rows_["pending"] = "value";
-    state.pending_mutations = pending.get_bytes();
-    state.applied_command_count = 3;
-    LocalWrites writes;
-    writes.put_record(stored.record);
-    ASSERT_EQ(writes.commit(*engine->create_batch()), absl::OkStatus());
+class ForcedRecoveryTest : public NodeStoreTest {
+ protected:
+  void SetUp() override {
+    start_cluster();
+    put_rows(20);
+    simulation_.run_for(100ms);
   }
-  start_node(2);
-  simulation_.run_for(1s);
-  const ShardDescriptor shard{ShardId{2}, source.range, source.epoch + 1, source.lane,
-                              make_single_voter_configuration(get_node_id(2))};
-  nodes_[2]->get_store().recover_replica({source, {shard}}, nullptr, [](const absl::Status&) {});
-  nodes_.back()->get_store().fence_replicas({{shard}});
-  put_rows(5);
-  expect_all_rows();
-}
 
-TEST_F(NodeStoreTest, ServesFromSurvivorAfterForcedRecovery) {
-  start_cluster();
-  put_rows(20);
-  simulation_.run_for(100ms);
+  // Replays the replica of node 2 for one new shard of its whole range.
+  PreparedRecovery prepare_recovery() {
+    TestNode& node = *nodes_[2];
+    const KeyRange range = get_key_space_range(user_key_prefix);
+    const RetiredStore store = node.get_store().export_replicas({range});
+    const RetiredReplica& source = store.replicas.at(0);
+    slices::SliceDirectory& directory = node.node_store->get_slice_directory();
+    const ReplicaExtractor extractor(node.runtime.get_reactor(0), directory.get_read_executor(),
+                                     options_, directory, store);
+    const auto parts = wait_for_result<std::vector<ExtractedPart>>(
+        [&](TestNode&, MonotonicTime, auto on_done) {
+          spawn_task(extractor.extract_parts({range}), on_done);
+        },
+        /*client_index=*/2);
+    return {.shards = {{ShardId{2}, range, source.descriptor.epoch + 1, source.descriptor.lane,
+                        make_single_voter_configuration(get_node_id(2))}},
+            .parts = parts.value(),
+            .replaced_sources = {{source.descriptor, source.last_position}}};
+  }
+
+  absl::Status install_recovery(const PreparedRecovery& recovery) {
+    const auto install = [&](TestNode& node, MonotonicTime, auto on_done) {
+      node.get_store().recover_replica(recovery, [on_done](const absl::Status& status) {
+        on_done(status.ok() ? absl::StatusOr<bool>(true) : status);
+      });
+    };
+    return wait_for_result<bool>(install, /*client_index=*/2).status();
+  }
+};
+
+TEST_F(ForcedRecoveryTest, SurvivorServesItsRowsAndKeepsThemAcrossARestart) {
   nodes_[0].reset();
   nodes_[1].reset();
-  const ShardDescriptor source = nodes_[2]->get_store().list_replicas().at(0).route.descriptor;
-  const ShardDescriptor shard{ShardId{2},
-                              source.range,
-                              source.epoch + 1,
-                              source.lane,
-                              {1, {{{ReplicaId{1}, get_node_id(2)}}}, ReplicaId{1}}};
-  nodes_[2]->get_store().recover_replica({source, {shard}}, nullptr, [](const absl::Status&) {});
-  nodes_.back()->get_store().fence_replicas({{shard}});
+  const PreparedRecovery recovery = prepare_recovery();
+  ASSERT_EQ(install_recovery(recovery), absl::OkStatus());
+  nodes_.back()->get_store().fence_replicas({{recovery.shards.front()}});
   put_rows(5);
+  expect_all_rows();
+  nodes_[2].reset();
+  start_node(2);
+  expect_all_rows();
+  EXPECT_EQ(superseded_payloads_, "");
+}
+
+TEST_F(ForcedRecoveryTest, SourceThatHasAcknowledgedLaterEntriesIsNotReplaced) {
+  nodes_[1].reset();
+  const PreparedRecovery recovery = prepare_recovery();
+  put_rows(1);
+  EXPECT_TRUE(absl::IsFailedPrecondition(install_recovery(recovery)));
   expect_all_rows();
 }
 

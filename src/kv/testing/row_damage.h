@@ -41,13 +41,18 @@ inline void damage_rows(FileSystem& file_system, const std::string& slice_path,
     manifest.next_file_id = file_id + 1;
     for (slices::ShardImage& image : manifest.shards) {
       if (!image.range.overlaps(range)) continue;
-      const KeyRange common_range{std::max(range.start, image.range.start),
-                                  std::min(range.end, image.range.end)};
       slices::ImageEditor editor(image);
-      for (const storage::RowFamily family : slices::row_families) {
-        editor.replace_slices(family, {{.range = common_range, .page_table = extent}});
+      for (const std::string& key : {range.start, range.end}) {
+        if (key > image.range.start && key < image.range.end) {
+          editor.append_image(editor.split_at(key));
+        }
       }
       image = editor.create_image();
+      for (std::vector<slices::SliceImage>& images : image.slices) {
+        for (slices::SliceImage& slice : images) {
+          if (slice.range.overlaps(range)) slice.page_table = extent;
+        }
+      }
       image.is_damaged |= state == DamageState::Known;
       ++damaged_count;
     }
