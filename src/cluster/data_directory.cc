@@ -57,10 +57,6 @@ std::string DataDirectory::get_path(std::string_view name) const {
   return join_path(store_path_, name);
 }
 
-std::string DataDirectory::get_marker_path() const {
-  return get_path(fmt::format("marker-{}", identity_.start_count % 2));
-}
-
 absl::Status DataDirectory::open_store(NodeId new_id) {
   RETURN_IF_ERROR(file_system_.create_directories(store_path_));
   ASSIGN_OR_RETURN(const auto retired_stores, list_retired_stores());
@@ -138,17 +134,6 @@ absl::Status DataDirectory::write_identity() const {
     RETURN_IF_ERROR(write_record_file(file_system_, get_path(name), encode(identity_)));
   }
   return absl::OkStatus();
-}
-
-absl::StatusOr<bool> DataDirectory::has_original_marker(bool ignores_change_time) const {
-  const absl::StatusOr<FileIdentity> marker = file_system_.get_identity(get_marker_path());
-  if (!absl::IsNotFound(marker.status())) RETURN_IF_ERROR(marker.status());
-  return marker.ok() && (ignores_change_time ? is_same_inode(*marker, identity_.marker)
-                                             : *marker == identity_.marker);
-}
-
-absl::Status DataDirectory::remove_marker() const {
-  return file_system_.remove_path(get_marker_path());
 }
 
 absl::Status DataDirectory::mark_outdated(uint64_t generation) const {

@@ -39,11 +39,6 @@ class DataDirectory {
   // Needs no open store, and changes nothing.
   absl::StatusOr<NodeId> read_node_id() const;
 
-  // Format version 1 detected copies by a marker file, which ProgressFiles supersedes.
-  bool was_created_in_version_1() const { return identity_.start_count > 0; }
-  absl::StatusOr<bool> has_original_marker(bool ignores_change_time) const;
-  absl::Status remove_marker() const;
-
   // Records that a peer has seen writes of this store, in `generation`, that the store lacks.
   absl::Status mark_outdated(uint64_t generation) const;
   // Returns that generation until the mark is removed.
@@ -96,9 +91,6 @@ class DataDirectory {
   struct Identity {
     NodeId node{};
     NodeId predecessor{};
-    // These two are zero unless the store was created in format version 1.
-    uint64_t start_count = 0;
-    FileIdentity marker;
   };
 
   // Returns DataLoss if neither identity file of the store is intact.
@@ -109,7 +101,6 @@ class DataDirectory {
   absl::Status refuse_later_starts(const std::string& message) const;
   absl::Status load_store(const std::vector<std::string>& file_names);
   absl::Status validate_removal(const std::string& store_path, const ClusterView& cluster) const;
-  std::string get_marker_path() const;
   std::string get_superseded_path() const { return path_ + "/superseded"; }
 
   FileSystem& file_system_;

@@ -20,7 +20,7 @@ NodeId generate_node_id(Runtime& runtime) { return NodeId{generate_random_bits(r
 absl::Status detect_copy(Runtime& runtime, const DataDirectory& directory, LocalStore& store) {
   const ProgressRecord& record = store.progress.get_loaded_record();
   const storage::LogPosition position = store.stores->get_log().get_durable_position();
-  const bool is_new = !directory.was_created_in_version_1() && record.sequence < 2 && position == 0;
+  const bool is_new = record.sequence < 2 && position == 0;
   ASSIGN_OR_RETURN(const std::optional<uint64_t> peer_generation, directory.read_outdated_mark());
   store.is_copy = peer_generation || !(is_new || store.progress.are_files_original());
   if (store.is_copy) {

@@ -127,8 +127,7 @@ class ClusterNode final : public Node {
     record.log_position = store_.stores->get_log().get_durable_position();
     store_.progress.add_start(transport_->get_start_record());
     RETURN_IF_ERROR(store_.progress.save_record(std::move(record)));
-    RETURN_IF_ERROR(directory_.remove_outdated_mark());
-    return directory_.remove_marker();
+    return directory_.remove_outdated_mark();
   }
 
   // Leaves out a downtime that only the wall clock shows, because that clock may have been stepped.
@@ -285,7 +284,7 @@ class ClusterNode final : public Node {
     components_->context.has_restored_cache = store_.is_copy;
     components_->context.was_data_directory_empty =
         store_.progress.get_loaded_record().sequence == 0 && !store_.is_copy &&
-        !directory_.was_created_in_version_1() && directory_.get_predecessor() == NodeId{};
+        directory_.get_predecessor() == NodeId{};
     // Peers can replace the metadata, and the proposal is obsolete once the replicas exist.
     const bool has_log_records = store_.stores->get_log().get_durable_position() > 0;
     for (const absl::Status& status :

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/logging.h"
-#include "cluster/metadata.h"
 #include "cluster/record_file.h"
 
 namespace hivegraph::cluster {
@@ -11,7 +10,6 @@ namespace {
 
 constexpr std::string_view sentinel_file_name = "sentinel";
 constexpr size_t max_start_count = 64;
-constexpr Duration max_file_creation_delay = 100ms;  // A tenth of the interval between records.
 
 }  // namespace
 
@@ -22,10 +20,9 @@ absl::StatusOr<ProgressFiles> ProgressFiles::open_files(FileSystem& file_system,
   files.directory_ = &directory;
   RETURN_IF_ERROR(files.load_newest_record());
   files.generation_ = files.loaded_record_.generation;
-  ASSIGN_OR_RETURN(files.are_files_original_,
-                   files.sequence_ == 0
-                       ? directory.has_original_marker(files.has_final_version_1_record())
-                       : files.compare_identities());
+  if (files.sequence_ > 0) {
+    ASSIGN_OR_RETURN(files.are_files_original_, files.compare_identities());
+  }
   files.starts_ = files.loaded_record_.starts;
   if (files.are_files_original_) files.sentinel_file_ = files.loaded_record_.sentinel_file;
   return files;
@@ -34,18 +31,6 @@ absl::StatusOr<ProgressFiles> ProgressFiles::open_files(FileSystem& file_system,
 void ProgressFiles::add_start(const rpc::PeerRecord& start) {
   if (starts_.size() >= max_start_count) starts_.pop_back();
   starts_.insert(starts_.begin(), start);
-}
-
-// Release 0.1 replaces its progress file after each second with a write, and its metadata file
-// after that at a clean stop. A restore in place keeps those inodes, so it leaves a record that is
-// older than its file. See journal/version-1-ownership.md.
-bool ProgressFiles::has_final_version_1_record() const {
-  const auto progress = file_system_->get_identity(get_path(0));
-  const auto metadata = file_system_->get_identity(directory_->get_path(metadata_file_name));
-  return progress.ok() && metadata.ok() && progress->birth_time_ns != 0 &&
-         metadata->birth_time_ns >= progress->birth_time_ns &&
-         WallTime(Duration(progress->birth_time_ns)) <=
-             loaded_record_.wall_time + max_file_creation_delay;
 }
 
 absl::StatusOr<bool> ProgressFiles::is_sentinel_original() const {

@@ -20,7 +20,7 @@ struct ProgressRecord {
   std::string boot_id;
 
   // ProgressFiles sets these fields.
-  uint64_t sequence = 0;  // Zero in format version 1.
+  uint64_t sequence = 0;
   FileIdentity previous_file;
   std::map<std::string, FileIdentity> log_segments;  // By file name.
   uint64_t generation = 0;                           // See rpc::TransportOptions.
@@ -59,7 +59,6 @@ class ProgressFiles {
   std::string get_path(uint64_t sequence) const;
   absl::Status load_newest_record();
   absl::StatusOr<bool> compare_identities() const;
-  bool has_final_version_1_record() const;
   absl::StatusOr<bool> is_sentinel_original() const;
   absl::Status create_sentinel();
   absl::StatusOr<std::map<std::string, FileIdentity>> identify_log_segments() const;

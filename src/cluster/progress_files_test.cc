@@ -1,13 +1,11 @@
 #include "cluster/progress_files.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <filesystem>
 #include <fstream>
 #include <thread>
 
-#include "cluster/record_file.h"
 #include "runtime/system_runtime.h"
 #include "runtime/temporary_directory.h"
 
@@ -95,80 +93,6 @@ TEST_F(ProgressFilesTest, DamagedNewestFileYieldsThePreviousRecordWithoutProof) 
   const ProgressFiles files = open_files();
   EXPECT_EQ(files.get_loaded_record().log_position, 1);
   EXPECT_FALSE(files.are_files_original());
-}
-
-class Version1StoreTest : public ProgressFilesTest {
- protected:
-  void SetUp() override {
-    struct Version1Identity {
-      NodeId node{1};
-      NodeId predecessor{};
-      uint64_t start_count = 1;
-      FileIdentity marker;
-    };
-    ASSERT_EQ(directory_.open_store(NodeId{1}), absl::OkStatus());
-    replace_file("marker-1", "1");
-    write_record(
-        "identity",
-        encode(Version1Identity{
-            .marker = file_system_.get_identity(directory_.get_path("marker-1")).value()}));
-    ASSERT_EQ(directory_.open_store(NodeId{2}), absl::OkStatus());
-    replace_file("metadata", "");
-    save_progress();
-    ASSERT_TRUE(open_files().are_files_original());
-  }
-
-  void write_record(std::string_view name, std::string_view payload) {
-    ASSERT_EQ(write_record_file(file_system_, directory_.get_path(name), payload, 1),
-              absl::OkStatus());
-  }
-
-  // The record is `record_age` older than its file.
-  void save_progress(Duration record_age = 0s) {
-    wait_for_next_file_time();
-    replace_file("progress", "");
-    const FileIdentity file = file_system_.get_identity(directory_.get_path("progress")).value();
-    write_record(
-        "record",
-        encode(ProgressRecord{.wall_time = WallTime(Duration(file.birth_time_ns)) - record_age}));
-    write_in_place("progress", read_file("record"));
-  }
-
-  void stop_cleanly() { replace_file("metadata", ""); }
-  void change_marker_mode() {
-    fs::permissions(directory_.get_path("marker-1"), fs::perms::group_read, fs::perm_options::add);
-  }
-};
-
-TEST_F(Version1StoreTest, ChangeOfModeAfterACleanStopIsNoCopy) {
-  stop_cleanly();
-  change_marker_mode();
-  EXPECT_TRUE(open_files().are_files_original());
-}
-
-TEST_F(Version1StoreTest, DetectsACopyOfTheLastRunThatIsRestoredInPlace) {
-  save_progress(/*record_age=*/1s);
-  stop_cleanly();
-  write_in_place("marker-1", "1");
-  EXPECT_FALSE(open_files().are_files_original());
-}
-
-TEST_F(Version1StoreTest, DetectsACurrentCopyThatIsRestoredInPlaceAfterACrash) {
-  write_in_place("marker-1", "1");
-  EXPECT_FALSE(open_files().are_files_original());
-}
-
-TEST_F(Version1StoreTest, DetectsAReplacedMarker) {
-  stop_cleanly();
-  replace_file("marker-1", "1");
-  EXPECT_FALSE(open_files().are_files_original());
-}
-
-// An expected failure: the files equal those of a current copy that is restored in place.
-TEST_F(Version1StoreTest, KnownIssueChangeOfModeAfterACrashCountsAsACopy) {
-  change_marker_mode();
-  const bool is_original = open_files().are_files_original();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_original), "is_original");
 }
 
 }  // namespace

@@ -5,8 +5,8 @@
 
 #include "base/containers.h"
 #include "base/logging.h"
-#include "cluster/progress_files.h"
 #include "cluster/record_file.h"
+#include "legacy/copy_detection.h"
 
 namespace hivegraph::legacy {
 namespace {
@@ -14,16 +14,23 @@ namespace {
 constexpr uint32_t last_old_version = 6;
 constexpr const char* identity_names[] = {"identity", "identity-2"};
 
+// Whether the node will retire the store that has these files.
+bool is_unusable(const std::vector<std::string>& names) {
+  return contains(names, "invalid") || contains(names, "forked");
+}
+
 class StoreUpgrade {
  public:
-  StoreUpgrade(Runtime& runtime, std::string store_path, const ConversionOptions& options)
+  // `directory` is null for a retired store.
+  StoreUpgrade(Runtime& runtime, std::string store_path, const cluster::DataDirectory* directory,
+               const ConversionOptions& options)
       : runtime_(runtime),
         file_system_(runtime.get_file_system()),
         store_path_(std::move(store_path)),
+        directory_(directory),
         options_(options) {}
 
-  // `directory` is null for a retired store.
-  absl::Status upgrade_store(const cluster::DataDirectory* directory) {
+  absl::Status upgrade_store() {
     ASSIGN_OR_RETURN(const std::vector<std::string> names, list_names(store_path_));
     if (!contains(names, "engine") && !contains(names, "conversion")) return absl::OkStatus();
     ASSIGN_OR_RETURN(const std::optional<uint32_t> version, read_version());
@@ -40,15 +47,14 @@ class StoreUpgrade {
     ASSIGN_OR_RETURN(const auto engine_names, list_names(get_path("engine")));
     if (!version && engine_names.empty()) return file_system_.remove_path(get_path("engine"));
 
-    const bool is_usable = version && !contains(names, "invalid") && !contains(names, "forked");
-    if (directory == nullptr) return convert_files(ReadMode::Salvage, nullptr);
-    if (is_usable) {
-      const absl::Status status =
-          directory->invalidate_on_data_loss(convert_files(ReadMode::Strict, directory));
+    if (directory_ == nullptr) return convert_files(ReadMode::Salvage);
+    if (!is_unusable(names)) {
+      const absl::Status status = directory_->invalidate_on_data_loss(
+          version ? convert_files(ReadMode::Strict) : directory_->read_node_id().status());
       if (!absl::IsAborted(status)) return status;
     }
     // The node retires the store next. A later start tries again after an error.
-    if (const absl::Status status = convert_files(ReadMode::Salvage, nullptr); !status.ok()) {
+    if (const absl::Status status = convert_files(ReadMode::Salvage); !status.ok()) {
       log_warning("{}", std::string(status.message()));
     }
     return absl::OkStatus();
@@ -96,7 +102,7 @@ class StoreUpgrade {
     return absl::OkStatus();
   }
 
-  absl::Status convert_files(ReadMode mode, const cluster::DataDirectory* directory) {
+  absl::Status convert_files(ReadMode mode) {
     const std::string marker_path = get_path("conversion/complete");
     if (file_system_.get_identity(marker_path).ok()) {
       RETURN_IF_ERROR(file_system_.remove_path(marker_path));
@@ -111,30 +117,14 @@ class StoreUpgrade {
               fmt::format("cannot upgrade {}, whose data has not been changed: {}", store_path_,
                           std::string(completeness.status().message()))};
     }
-    if (directory != nullptr) RETURN_IF_ERROR(preserve_copy_evidence(*directory));
     if (*completeness == Completeness::Partial) {
       RETURN_IF_ERROR(file_system_.create_directories(get_path("unconverted")));
     }
+    ASSIGN_OR_RETURN(const bool is_copy,
+                     mode == ReadMode::Strict ? is_store_copy(file_system_, *directory_) : false);
+    if (is_copy) RETURN_IF_ERROR(file_system_.write_file(get_path("conversion/copy"), ""));
     RETURN_IF_ERROR(file_system_.write_file(marker_path, ""));
     return replace_files();
-  }
-
-  // A replaced log segment can be the only sign of a restore, and the conversion deletes it. Each
-  // progress file names the other's inode, so replacing them leaves another sign.
-  absl::Status preserve_copy_evidence(const cluster::DataDirectory& directory) const {
-    ASSIGN_OR_RETURN(const auto progress,
-                     cluster::ProgressFiles::open_files(file_system_, directory));
-    // Version 1 has no sequence, and its signs do not involve the log.
-    if (progress.are_files_original() || progress.get_loaded_record().sequence == 0) {
-      return absl::OkStatus();
-    }
-    for (const char* name : {"progress", "progress-2"}) {
-      const absl::StatusOr<std::string> content = file_system_.read_file(get_path(name));
-      if (absl::IsNotFound(content.status())) continue;
-      RETURN_IF_ERROR(content.status());
-      RETURN_IF_ERROR(file_system_.write_file(get_path(name), *content));
-    }
-    return absl::OkStatus();
   }
 
   // Every step can be repeated. The old files are kept if the directory `unconverted` exists.
@@ -153,20 +143,19 @@ class StoreUpgrade {
       if (!contains(staged_names, name)) continue;
       RETURN_IF_ERROR(file_system_.rename_path(get_path("conversion/" + name), get_path(name)));
     }
+    if (directory_ != nullptr && !is_unusable(names)) {
+      RETURN_IF_ERROR(
+          convert_progress_files(file_system_, *directory_, contains(staged_names, "copy")));
+    }
     RETURN_IF_ERROR(file_system_.remove_path(get_path("conversion")));
     log_info("converted {}", store_path_);
-    if (keeps_old_files) {
-      log_warning(
-          "keeping the old files in {}, because some data was damaged. Delete them once the "
-          "cluster is healthy",
-          get_path("unconverted"));
-    }
     return absl::OkStatus();
   }
 
   Runtime& runtime_;
   FileSystem& file_system_;
   const std::string store_path_;
+  const cluster::DataDirectory* const directory_;
   const ConversionOptions& options_;
 };
 
@@ -175,10 +164,18 @@ class StoreUpgrade {
 absl::Status upgrade_data_directory(Runtime& runtime, const std::string& path,
                                     const ConversionOptions& options) {
   const cluster::DataDirectory directory(runtime.get_file_system(), path);
-  RETURN_IF_ERROR(StoreUpgrade(runtime, path + "/store", options).upgrade_store(&directory));
+  RETURN_IF_ERROR(StoreUpgrade(runtime, path + "/store", &directory, options).upgrade_store());
+  if (const std::string kept_path = directory.get_path("unconverted");
+      runtime.get_file_system().list_directory(kept_path).ok()) {
+    log_warning(
+        "{} has the files of the earlier release, because some were damaged. Delete it once "
+        "the cluster is healthy",
+        kept_path);
+  }
   ASSIGN_OR_RETURN(const auto retired_paths, directory.list_retired_stores());
   for (const std::string& retired_path : retired_paths) {
-    const absl::Status status = StoreUpgrade(runtime, retired_path, options).upgrade_store(nullptr);
+    const absl::Status status =
+        StoreUpgrade(runtime, retired_path, nullptr, options).upgrade_store();
     if (!status.ok()) {
       log_warning("`shard recover` cannot use {}: {}", retired_path, std::string(status.message()));
     }

@@ -3,7 +3,7 @@
 
 Members of the archive:
     node0/ to node2/  the data directories of a cluster that was killed under writes, with split
-                      hubs, properties, change files, open intents and three different log tails
+                      hubs, properties, delta files, open intents and three different log tails
     expected.json     the acknowledged contents, and the edges whose write got no reply
 """
 
@@ -19,6 +19,7 @@ from release_fixture import (
     FIXTURE_DIRECTORY,
     add_edges,
     change_contents,
+    get_checkpoint_count,
     load_initial_contents,
     wait_until_checkpoints_stop,
     write_archive,
@@ -56,10 +57,10 @@ def write_members(cluster):
     contents = load_initial_contents(cluster)
     first, second, third = cluster.nodes
     client = first.connect()
-    wait_until_checkpoints_stop(client)
+    checkpoint_count = wait_until_checkpoints_stop(client)
     change_contents(client, contents, seed=3)
     add_edges(client, contents, {(source, 1): (1, bytes(60_000)) for source in range(1, 50)})
-    wait_until(lambda: client.info()["partial_checkpoints_total"], "a change file is written")
+    wait_until(lambda: get_checkpoint_count(client) > checkpoint_count, "a checkpoint is written")
     edges = contents.edges_by_type["follow"]
     with ThreadPoolExecutor(WRITER_COUNT) as executor:
         writers = [

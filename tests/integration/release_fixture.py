@@ -2,8 +2,8 @@
 """Writes release_fixtures/VERSION.tar.xz with the binary under test, for test_compatibility.py.
 
 Members of the archive:
-    node0/         the data directory of a killed one-node cluster, with engine files, change files
-                   and log records that no checkpoint includes
+    node0/         the data directory of a killed one-node cluster, with base files, delta files and
+                   log records that no checkpoint includes
     backup/        an earlier backup of that cluster
     expected.json  the contents of both, and cursors with the neighbors that follow them
 """
@@ -100,7 +100,7 @@ def get_checkpoint_count(client):
 
 
 def wait_until_checkpoints_stop(client):
-    """Returns the number of checkpoints. The size measurement after a split can start one."""
+    """Returns the number of checkpoints. A rewrite after a split can start one."""
     previous_count = None
     while (checkpoint_count := get_checkpoint_count(client)) != previous_count:
         previous_count = checkpoint_count
@@ -108,10 +108,10 @@ def wait_until_checkpoints_stop(client):
     return checkpoint_count
 
 
-def write_change_files_and_log(client, contents):
+def write_deltas_and_log(client, contents):
     wait_until_checkpoints_stop(client)
     change_contents(client, contents, seed=3)
-    # These exceed the log limit of each reactor, which starts partial checkpoints.
+    # These exceed the log limit of each reactor, which starts checkpoints.
     large_edges = {(source, 1): (1, bytes(60_000)) for source in range(1, 50)}
     add_edges(client, contents, large_edges)
     checkpoint_count = wait_until_checkpoints_stop(client)
@@ -141,15 +141,10 @@ def write_members(cluster):
     cluster.run("backup", cluster.directory / "backup", "--connections", 1)
     expected = {"backup": contents.to_json()}
     client = cluster.connect()
-    write_change_files_and_log(client, contents)
+    write_deltas_and_log(client, contents)
     expected |= {"store": contents.to_json(), "cursors": create_cursors(client)}
     cluster.nodes[0].kill()
     (cluster.directory / "expected.json").write_text(json.dumps(expected))
-
-
-def exclude_diagnostic_files(member):
-    """RocksDB's text log describes the machine, and nothing reads it."""
-    return None if Path(member.name).name.startswith("LOG") else member
 
 
 def write_archive(output_directory, node_count, write_cluster_files):
@@ -166,7 +161,7 @@ def write_archive(output_directory, node_count, write_cluster_files):
         with tarfile.open(output_path, "x:xz") as archive:
             for path in sorted(cluster.directory.iterdir()):
                 if path.suffix != ".log":
-                    archive.add(path, path.name, filter=exclude_diagnostic_files)
+                    archive.add(path, path.name)
     print(f"wrote {output_path}: {output_path.stat().st_size} bytes")
 
 

@@ -8,6 +8,7 @@ import pytest
 from edge_files import HUB_ID, export_edges
 from harness import scan_list, wait_until
 from release_fixture import FIXTURE_DIRECTORY, Contents, is_hub_split
+from store_files import list_data_files
 
 ARCHIVE_PATHS = sorted(FIXTURE_DIRECTORY.glob("*.tar.xz"))
 
@@ -73,12 +74,17 @@ def test_opens_data_directory(copy_cluster, expected, thread_count):
     assert cluster.run_json("verify")["findings"] == []
 
 
-def test_detects_missing_change_files(copy_cluster):
-    """Also shows that the fixture needs its change files."""
+def test_detects_missing_changes(copy_cluster):
+    """Also shows that the fixture needs its change files, or from store version 7 on its deltas."""
     node = copy_cluster().nodes[0]
-    shutil.rmtree(node.data_directory / "store/changes")
+    delta_paths = list_data_files(node, [".deltas"])
+    for path in delta_paths:
+        path.unlink()
+    if not delta_paths:
+        shutil.rmtree(node.data_directory / "store/changes")
     node.start()
-    wait_until(lambda: "store is unusable" in node.read_log(), "the node reports the damage", 10)
+    message = "is damaged" if delta_paths else "store is unusable"
+    wait_until(lambda: message in node.read_log(), "the node reports the damage", 10)
 
 
 def test_continues_cursors(copy_cluster, expected):

@@ -2,39 +2,104 @@
 
 import json
 import shutil
+import subprocess
+import time
+from collections.abc import Callable
+from pathlib import Path
 
 import pytest
-from harness import wait_until
+from harness import Cluster, wait_until
 from killed_cluster_fixture import KILLED_CLUSTER_DIRECTORY
 from release_fixture import is_hub_split
+from resharded_cluster_fixture import RESHARDED_CLUSTER_DIRECTORY
+from store_files import overwrite_bytes
 from test_compatibility import read_contents
 from unrepaired_cluster_fixture import UNREPAIRED_CLUSTER_DIRECTORY, read_copies
 
 ARCHIVE_PATHS = sorted(KILLED_CLUSTER_DIRECTORY.glob("*.tar.xz"))
+RESHARDED_ARCHIVE_PATH = RESHARDED_CLUSTER_DIRECTORY / "store-version-6.tar.xz"
+
+StartCluster = Callable[..., Cluster]
 
 
-@pytest.mark.parametrize("archive_path", ARCHIVE_PATHS, ids=lambda path: path.name)
-def test_opens_cluster_that_was_killed_under_writes(start_cluster, archive_path):
+def unpack_cluster(start_cluster: StartCluster, archive_path: Path) -> Cluster:
     cluster = start_cluster(start=False, server_arguments=["--balancing=false"])
     shutil.unpack_archive(archive_path, cluster.directory)
-    expected = json.loads((cluster.directory / "expected.json").read_text())
-    cluster.start()
-    cluster.wait_until_healthy()
+    return cluster
 
+
+def assert_expected_contents(cluster: Cluster) -> None:
+    expected = json.loads((cluster.directory / "expected.json").read_text())
     contents = read_contents(cluster)
     rows = contents["edges"]["follow"]
     rows[:] = [row for row in rows if row not in expected["undecided_edges"]]
     assert contents == expected["store"]
+    summary = cluster.run_json("verify")
+    assert (summary["findings"], summary["checksum_error"]) == ([], "")
+
+
+@pytest.mark.parametrize("archive_path", ARCHIVE_PATHS, ids=lambda path: path.name)
+def test_opens_cluster_that_was_killed_under_writes(start_cluster, archive_path):
+    cluster = unpack_cluster(start_cluster, archive_path)
+    cluster.start()
+    cluster.wait_until_healthy()
+
+    assert_expected_contents(cluster)
     assert is_hub_split(cluster.connect())
-    assert cluster.run_json("verify")["findings"] == []
     wait_until(lambda: cluster.run_json("status")["cluster_version"] == 7, "the version has risen")
 
 
+def test_opens_both_engines_after_kills_during_the_conversion(start_cluster: StartCluster) -> None:
+    cluster = unpack_cluster(start_cluster, RESHARDED_ARCHIVE_PATH)
+    for node, name in zip(cluster.nodes, ("slices", "slices/layout", "log"), strict=True):
+        store_directory = node.data_directory / "store"
+        with subprocess.Popen(node.build_command(), stderr=subprocess.DEVNULL) as process:
+            deadline = time.monotonic() + 60
+            paths = (store_directory / "conversion" / name, store_directory / "slices")
+            while not any(map(Path.exists, paths)) and time.monotonic() < deadline:
+                pass  # The conversion is shorter than the interval of wait_until().
+            process.kill()
+    cluster.start()
+    cluster.wait_until_healthy()
+
+    assert_expected_contents(cluster)
+    for node in cluster.nodes:
+        names = {path.name for path in (node.data_directory / "store").iterdir()}
+        assert not names & {"engine", "changes", "conversion", "unconverted"}
+
+
+def test_rebuilds_replicas_whose_old_tables_are_damaged(start_cluster: StartCluster) -> None:
+    cluster = unpack_cluster(start_cluster, RESHARDED_ARCHIVE_PATH)
+    node = cluster.nodes[2]
+    store_directory = node.data_directory / "store"
+    # A table starts with three lengths and a key, whose first byte names its key space.
+    paths = sorted(store_directory.glob("engine/*.sst"), key=lambda path: path.stat().st_size)
+    table_path = [path for path in paths if b"g" in path.read_bytes()[3:5]][-1]
+    overwrite_bytes(table_path, table_path.stat().st_size // 2)
+    content = table_path.read_bytes()
+    cluster.start()
+    cluster.wait_until_healthy()
+
+    assert_expected_contents(cluster)
+    assert "some of its keys are damaged" in node.read_log()
+    assert (store_directory / "unconverted/engine" / table_path.name).read_bytes() == content
+    assert not list(node.data_directory.glob("retired-*"))
+
+
+def test_recovers_shards_from_old_stores_that_are_unusable(start_cluster: StartCluster) -> None:
+    cluster = unpack_cluster(start_cluster, RESHARDED_ARCHIVE_PATH)
+    for node in cluster.nodes[:2]:
+        (node.data_directory / "store/invalid").write_text("an earlier start has found damage")
+    cluster.start()
+    wait_until(lambda: cluster.recover_shards(check=False).returncode == 0, "the recovery succeeds")
+    cluster.wait_until_healthy()
+
+    cluster.run("verify", "--repair")
+    assert_expected_contents(cluster)  # The third node lacks the last writes.
+
+
 def test_opens_cluster_that_accepted_writes_during_a_loss(start_cluster):
-    cluster = start_cluster(start=False, server_arguments=["--balancing=false"])
-    shutil.unpack_archive(
-        UNREPAIRED_CLUSTER_DIRECTORY / "store-version-6.tar.xz", cluster.directory
-    )
+    cluster = unpack_cluster(start_cluster, UNREPAIRED_CLUSTER_DIRECTORY / "store-version-6.tar.xz")
     expected_copies = json.loads((cluster.directory / "expected.json").read_text())
     cluster.start()
     cluster.wait_until_healthy()

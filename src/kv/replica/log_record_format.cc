@@ -34,10 +34,12 @@ void append_log_record(ByteBuffer& output, const LogRecord& record) {
 
 absl::Status visit_log_records(std::string_view bytes,
                                absl::FunctionRef<absl::Status(LogRecord)> visit) {
-  const bool is_compact = bytes.starts_with(compact_prefix);
-  for (ByteReader input(bytes.substr(is_compact ? compact_prefix.size() : 0)); !input.empty();) {
+  if (!bytes.empty() && !bytes.starts_with(compact_prefix)) {
+    return absl::InternalError("the log holds a record of an unknown format");
+  }
+  for (ByteReader input(bytes.substr(bytes.empty() ? 0 : compact_prefix.size())); !input.empty();) {
     LogRecord record;
-    is_compact ? read_compact_record(input, record) : read_encoded(input, record);
+    read_compact_record(input, record);
     if (!input.ok()) return absl::InternalError("the log holds a malformed record");
     RETURN_IF_ERROR(visit(std::move(record)));
   }

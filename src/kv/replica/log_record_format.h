@@ -1,7 +1,7 @@
 // The stored format of a record of the shared log, which is a sequence of LogRecords.
 //
-// Version 1 encodes them with base/codec.h, and so starts with a nonzero 32-bit length. Version 2
-// starts with 32 zero bits and uses variable-length integers, which saves 85 bytes for each entry.
+// It starts with 32 zero bits, unlike the earlier formats that legacy/ reads, and uses
+// variable-length integers.
 #pragma once
 
 #include <absl/functional/function_ref.h>

@@ -16,8 +16,8 @@ LogRecord make_record() {
           .entries = {{{5, 9}, raft::EntryKind::Command, raft::Payload("ab")}}};
 }
 
-// Returns the records in `bytes` in the encoding of version 1, or the error message.
-std::string convert_to_version_1(std::string_view bytes) {
+// Returns the records in `bytes` in the encoding of base/codec.h, or the error message.
+std::string encode_records(std::string_view bytes) {
   std::string output;
   const absl::Status status = visit_log_records(bytes, [&](const LogRecord& record) {
     output += encode(record);
@@ -33,7 +33,7 @@ TEST(LogRecordFormatTest, StoredBytesAreStable) {
             "0000000011000000000000000203ac020501070001000201036162");
 }
 
-TEST(LogRecordFormatTest, ReadsBothVersionsAndRefusesATruncatedRecord) {
+TEST(LogRecordFormatTest, ReadsItsRecordsAndRefusesATruncatedOrUnknownOne) {
   LogRecord quarantined = make_record();
   quarantined.hard_state.is_quarantined = true;
   quarantined.hard_state.vote_floor = {4, 20};
@@ -42,9 +42,9 @@ TEST(LogRecordFormatTest, ReadsBothVersionsAndRefusesATruncatedRecord) {
   append_log_record(bytes, quarantined);
   append_log_record(bytes, make_record());
   const std::string expected = encode(quarantined) + encode(make_record());
-  EXPECT_EQ(convert_to_version_1(bytes.view()), expected);
-  EXPECT_EQ(convert_to_version_1(expected), expected);
-  EXPECT_EQ(convert_to_version_1(bytes.view().substr(0, bytes.size() - 1)),
+  EXPECT_EQ(encode_records(bytes.view()), expected);
+  EXPECT_EQ(encode_records(expected), "the log holds a record of an unknown format");
+  EXPECT_EQ(encode_records(bytes.view().substr(0, bytes.size() - 1)),
             "the log holds a malformed record");
 }
 
