@@ -11,6 +11,7 @@
 #include <string>
 #include <vector>
 
+#include "base/status.h"
 #include "kv/descriptor.h"
 #include "raft/term_history.h"
 #include "slices/slice_image.h"
