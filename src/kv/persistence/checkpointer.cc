@@ -53,7 +53,7 @@ void Checkpointer::update_apply_pause() {
   const bool awaits_rewrites = store.get_backlog() >= 1 && !store.is_waiting_for_space();
   // The size of the recovered log bounds the deltas of a replay, which must end on a full disk too.
   const bool is_paused = context_.is_started() && (awaits_checkpoint || awaits_rewrites);
-  if (!is_paused || !awaits_checkpoint) {
+  if (!is_paused) {
     apply_wait_.reset();
   } else if (!apply_wait_) {
     apply_wait_.emplace(DiskOperation::Kind::RequestWait);
