@@ -143,10 +143,13 @@ absl::Status SliceDirectory::recover_manifests() {
   for (size_t index = 0; index < recovered_manifests_.size(); ++index) {
     RETURN_IF_ERROR(write_manifest(index, recovered_manifests_[index], /*sequence=*/0).status());
   }
-  const Layout layout{generation_, recovered_manifests_.size()};
-  RETURN_IF_ERROR(
-      write_mirrored_file(file_system_, join_path(layout_name), encode(layout)).status());
+  RETURN_IF_ERROR(write_layout());
   return delete_obsolete_files();
+}
+
+absl::Status SliceDirectory::write_layout() {
+  const Layout layout{generation_, runtime_.get_reactor_count()};
+  return write_mirrored_file(file_system_, join_path(layout_name), encode(layout)).status();
 }
 
 absl::Status SliceDirectory::read_manifests(std::span<const std::string> names) {

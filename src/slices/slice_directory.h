@@ -59,6 +59,8 @@ class SliceDirectory {
   // Replaces the reactor's manifest durably, and returns its size. Its files must be synced. Calls
   // for one reactor must not overlap. Blocks.
   absl::StatusOr<size_t> commit_manifest(size_t reactor_index, Manifest manifest);
+  // Replaces both copies of the layout file. Calls must not overlap. Blocks.
+  absl::Status write_layout();
 
   // Allocates an ID. The file exists once it has been opened for writing.
   std::shared_ptr<StoredFile> allocate_file(FileKind kind);

@@ -178,6 +178,13 @@ Task<absl::Status> SliceStore::save_checkpoint(CheckpointState state) {
   core_.obsolete_bytes -= released_bytes;
   if (released_bytes > 0) core_.first_obsolete_time = core_.reactor.get_time();
   maintenance_.wake_worker();
+
+  const uint64_t pass_count = core_.metrics.scrub_pass_count;
+  if (pass_count > saved_scrub_pass_count_ && core_.reactor.get_index() == 0) {
+    CO_RETURN_IF_ERROR(co_await run_job(directory.get_checkpoint_executor(), core_.reactor,
+                                        [&] { return directory.write_layout(); }));
+  }
+  saved_scrub_pass_count_ = pass_count;
   co_return absl::OkStatus();
 }
 

@@ -77,7 +77,8 @@ class SliceStore {
   bool is_checkpoint_due() const;
   // Whether a checkpoint would save deltas or release files.
   bool has_unsaved_changes() const {
-    return core_.usage.unsaved_bytes > 0 || core_.obsolete_bytes > 0;
+    return core_.usage.unsaved_bytes > 0 || core_.obsolete_bytes > 0 ||
+           core_.metrics.scrub_pass_count > saved_scrub_pass_count_;
   }
   // `on_changed` runs when the results of these calls can have changed. It must not call the store.
   void set_usage_listener(Callback<> on_changed) { on_usage_changed_ = std::move(on_changed); }
@@ -101,6 +102,7 @@ class SliceStore {
   // `memory_bytes` must not exceed that of the options.
   void set_memory_limit(size_t memory_bytes);
   size_t get_memory_limit_bytes() const { return core_.limits.memory_bytes; }
+  size_t get_max_memory_limit_bytes() const { return core_.options.memory_bytes; }
   // As of the last update of the usage, with the buffers of background work always included.
   size_t get_memory_bytes() const { return core_.get_memory_bytes(); }
   const StoreMetrics& get_metrics() const { return core_.metrics; }
@@ -118,6 +120,9 @@ class SliceStore {
   Prefetcher prefetcher_;
   CheckpointState recovered_state_;
   Callback<> on_usage_changed_;
+  // The manifest and the layout file are replaced after each scrub pass, because only a start reads
+  // them, and would find damage to one copy too late.
+  uint64_t saved_scrub_pass_count_ = 0;
   bool is_checkpoint_running_ = false;
   std::deque<Callback<>> checkpoint_waiters_;
 };

@@ -94,7 +94,10 @@ def test_start_replaces_a_damaged_copy(node: Node, find_file: FileFinder) -> Non
 
 
 @for_each_file
-def test_running_node_replaces_a_damaged_copy(node: Node, find_file: FileFinder) -> None:
+@pytest.mark.parametrize("is_idle", [False, True])
+def test_running_node_replaces_a_damaged_copy(
+    node: Node, find_file: FileFinder, is_idle: bool
+) -> None:
     node.extra_arguments = ["--checkpoint-interval-ms=300", "--scrub-interval-ms=1000"]
     node.start()
     check_edges(node)
@@ -104,7 +107,8 @@ def test_running_node_replaces_a_damaged_copy(node: Node, find_file: FileFinder)
     damage_copy(find_file(node), 1)
     node.resume()
     for index in range(20):
-        node.connect().execute_command("KV.PUT", index, "value")
+        if not is_idle:
+            node.connect().execute_command("KV.PUT", index, "value")
         time.sleep(0.5)
     node.kill()
     damage_copy(find_file(node), 0)
