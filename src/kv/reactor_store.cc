@@ -20,14 +20,16 @@ bool is_needed_for_election(raft::MessageKind kind) {
 slices::SliceStoreOptions create_slice_store_options(const NodeResources& resources) {
   // A cache with huge pages can exceed its capacity by three of them.
   constexpr size_t min_huge_page_memory_bytes = 64 * mebibyte;
+  // Bounds the address space that each cache reserves.
+  constexpr size_t max_growth_ratio = 8;
   const StoreOptions& node_options = resources.options;
   const size_t reactor_count = resources.runtime.get_reactor_count();
   slices::SliceStoreOptions options = node_options.slice_store;
+  const size_t share_bytes = node_options.memory_bytes / reactor_count;
   options.memory_bytes =
-      std::max(node_options.memory_bytes, node_options.max_memory_bytes) / reactor_count;
+      std::clamp(node_options.max_memory_bytes, share_bytes, max_growth_ratio * share_bytes);
   options.scrub_interval = node_options.scrub_interval;
-  if (node_options.on_store_created &&
-      node_options.memory_bytes / reactor_count >= min_huge_page_memory_bytes) {
+  if (node_options.on_store_created && share_bytes >= min_huge_page_memory_bytes) {
     options.prefault_executor =
         &resources.runtime.create_executor("prefault", 1, Runtime::JobPriority::Background);
   }

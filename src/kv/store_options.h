@@ -20,7 +20,7 @@ struct StoreOptions {
   // The initial memory of the slice stores.
   size_t memory_bytes = 512 * mebibyte;
   // Optional. The receiver may change the store's memory limit, on its reactor, until the node
-  // stops. The limit can reach the reactor's share of `max_memory_bytes`, if that is more.
+  // stops. One store's limit can reach `max_memory_bytes`, or eight times its initial one.
   std::function<void(Reactor& reactor, slices::SliceStore& store)> on_store_created;
   size_t max_memory_bytes = 0;
   // For each reactor. The node replaces its memory, scrub interval and prefault executor.

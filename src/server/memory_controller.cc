@@ -87,7 +87,8 @@ void MemoryController::resize_store(Reactor& reactor, slices::SliceStore& store,
                                  (reserve_regrowth_duration / 1ms);
     limit_bytes = std::min(limit_bytes, old_limit_bytes + growth_bytes);
   }
-  limit_bytes = std::clamp(limit_bytes, min_limit_bytes_, target_bytes_ / reactor_count_);
+  limit_bytes = std::clamp(limit_bytes, min_limit_bytes_,
+                           static_cast<int64_t>(store.get_max_memory_limit_bytes()));
   // A new limit costs a pass over all slices.
   if (limit_bytes >= old_limit_bytes && limit_bytes < old_limit_bytes + min_growth_bytes) return;
   state.resize_time = reactor.get_time();

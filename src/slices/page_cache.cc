@@ -62,8 +62,10 @@ void CachedPages::split_into(uint32_t boundary_page, CachedPages& target) {
 }
 
 PageCache::PageCache(size_t max_capacity_bytes, Executor* prefault_executor)
-    : region_(max_capacity_bytes + block_size_bytes, prefault_executor),
-      capacity_bytes_(max_capacity_bytes) {}
+    : region_(std::min(max_capacity_bytes + block_size_bytes,
+                       block_size_bytes << PageUsage::entry_index_bit_count),
+              prefault_executor),
+      capacity_bytes_(std::min(max_capacity_bytes, region_.size() - block_size_bytes)) {}
 
 void PageCache::set_capacity(size_t capacity_bytes) {
   capacity_bytes_ = std::min(capacity_bytes, region_.size() - block_size_bytes);

@@ -16,13 +16,14 @@ class PageCache;
 struct PageUsage {
   static constexpr uint64_t max_hit_count = 7;
   static constexpr int time_bit_count = 30;
+  static constexpr int entry_index_bit_count = 26;  // Limits one cache to 256 GiB.
 
   uint64_t access_time : time_bit_count;
   uint64_t hit_count : 3;
   uint64_t kind : 4;
   // The next access repeats the read that missed, so it is no hit.
   uint64_t awaits_retry : 1;
-  uint64_t entry_index : 26;
+  uint64_t entry_index : entry_index_bit_count;
 };
 
 // The cached pages of one base, by page index. Destroying it evicts them.

@@ -26,11 +26,25 @@ def test_resident_memory_stays_within_limit(start_cluster, tmp_path):
     run_hivegraph("generate", edge_path, "--scale=0.04", "--seed=2")
     cluster.run("import", edge_path, "--type=follow")
     cluster.run("generate", "--load", GRAPH)
-    report = cluster.run_json("bench", GRAPH, "--rate=10000", "--duration=3", "--threads=2")
-    assert report["wrong_count"] == 0
+    # Each node's links fit in its cache, but not its third of these properties.
+    client, properties = cluster.connect(), bytes(2500)
+    client.execute_command("EDGE.CREATETYPE", "cold")
+    batches = [range(start, start + 500) for start in range(0, 120_000, 500)]
+    for sources in batches:
+        execute_pipeline(
+            client,
+            [("EDGE.ADD", "cold", source, source + 1, "PROPS", properties) for source in sources],
+        )
+    with ThreadPoolExecutor() as executor:
+        arguments = ("bench", GRAPH, "--rate=10000", "--duration=3", "--threads=2")
+        report = executor.submit(cluster.run_json, *arguments, "--allow-foreign-data")
+        for sources in batches:
+            commands = [("EDGE.GET", "cold", source, source + 1) for source in sources]
+            assert {reply[1] for reply in execute_pipeline(client, commands)} == {properties}
+    assert report.result()["wrong_count"] == 0
     for node in cluster.nodes:
         metrics = node.connect().info()
-        assert metrics["cache_loads_total"] + metrics["cache_patches_total"] > 10_000
+        assert metrics["cache_loads_total"] > 10_000
         assert read_memory_mib(node, "VmHWM") <= MEMORY_MIB
 
 
@@ -40,12 +54,11 @@ def test_cache_takes_unused_memory_and_returns_it_to_clients(start_cluster):
     [node] = start_cluster(1, replica_count=1, thread_count=2, memory_mib=memory_mib).nodes
     client = node.connect()
 
-    def write_values(first_key, key_count):
-        keys = range(first_key, first_key + key_count)
-        execute_pipeline(client, [("KV.PUT", key, bytes(3000)) for key in keys])
-
-    for first_key in range(0, 100_000, 500):
-        write_values(first_key, 500)
+    # All keys are on one reactor, and only reads fill its cache.
+    for name, *arguments in (["KV.PUT", bytes(3000)], ["KV.GET"]):
+        for first_key in range(0, 100_000, 500):
+            keys = range(first_key, first_key + 500)
+            execute_pipeline(client, [(name, key, *arguments) for key in keys])
     initial_bytes = client.info()["cache_bytes"]
     assert initial_bytes > 0.55 * memory_mib * 2**20
 
