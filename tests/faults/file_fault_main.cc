@@ -81,6 +81,13 @@ bool inject_fault(std::string_view call, int descriptor, int64_t offset = 0,
   return rule->action == "fail";
 }
 
+bool inject_removal_fault(int directory, const char* path) {
+  const int descriptor = openat(directory, path, O_PATH | O_CLOEXEC);
+  const bool fails = inject_fault("remove", descriptor);
+  close(descriptor);
+  return fails;
+}
+
 int record_creation(const char* path, int result) {
   if (result >= 0) append_to_journal("create\t" + resolve_path(path));
   return result;
@@ -97,8 +104,8 @@ extern "C" int open(const char* path, int flags, ...) {
   const bool creates_file = (flags & O_CREAT) != 0 && access(path, F_OK) != 0;
   const int result = call_original<open>("open", path, flags, mode);
   // Only blocking or killing takes effect here.
-  if (creates_file && result >= 0) inject_fault("create", result);
-  return creates_file ? record_creation(path, result) : result;
+  if (creates_file && record_creation(path, result) >= 0) inject_fault("create", result);
+  return result;
 }
 
 extern "C" int mkdir(const char* path, mode_t mode) noexcept {
@@ -127,10 +134,12 @@ extern "C" int rename(const char* source, const char* target) noexcept {
 }
 
 extern "C" int unlinkat(int directory, const char* path, int flags) noexcept {
-  const int descriptor = openat(directory, path, O_PATH | O_CLOEXEC);
-  const bool fails = inject_fault("remove", descriptor);
-  close(descriptor);
-  return fails ? -1 : call_original<unlinkat>("unlinkat", directory, path, flags);
+  if (inject_removal_fault(directory, path)) return -1;
+  return call_original<unlinkat>("unlinkat", directory, path, flags);
+}
+
+extern "C" int remove(const char* path) noexcept {
+  return inject_removal_fault(AT_FDCWD, path) ? -1 : call_original<::remove>("remove", path);
 }
 
 extern "C" int fsync(int descriptor) {

@@ -59,13 +59,17 @@ class SingleNodeStore:
             lambda: "unusable" in self.node.read_log() or self.is_serving(), "the store is open"
         )
         assert not list(self.node.data_directory.glob("retired-*"))
+        commands, values = [("KV.GET", key) for key in self.values], []
         with self.node.connect() as client:
-            values = execute_pipeline(client, [("KV.GET", key) for key in self.values])
+            for start in range(0, len(commands), 1000):
+                values += execute_pipeline(client, commands[start : start + 1000])
         assert values == list(self.values.values())
 
 
 @pytest.mark.quick
-@pytest.mark.parametrize("path_part", ["/manifest-", "/slices$", ".deltas$", ".base$"])
+@pytest.mark.parametrize(
+    "path_part", ["/manifest-", "/MANIFEST_VERSIONS$", "/slices$", ".deltas$", ".base$"]
+)
 # A checkpoint syncs the manifest and the directory twice each.
 @pytest.mark.parametrize("skipped_call_count", [0, 1])
 def test_failed_sync_of_checkpoint_or_rewrite_loses_nothing(
@@ -135,9 +139,11 @@ def test_power_loss_at_each_sync_of_checkpoints_and_rewrites_loses_nothing(
 ) -> None:
     """40 syncs span several checkpoints, a rewrite and the deletion of its input."""
     store = SingleNodeStore(create_cluster)
+    rules = [("sync", "/store/slices", sync_index) for sync_index in range(40)]
+    rules += itertools.product(["create", "sync"], [".base$"], range(2))
     lost_changes = set()
-    for sync_index in range(40):
-        store.faults.set_rule("sync", "kill", "/store/slices", skipped_call_count=sync_index)
+    for call, path_part, skipped_call_count in rules:
+        store.faults.set_rule(call, "kill", path_part, skipped_call_count=skipped_call_count)
         store.write_until_exit()
         for change in store.faults.list_unsynced_changes():
             lost_changes.add((change.event, change.path.suffix))
