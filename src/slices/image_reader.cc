@@ -1,6 +1,7 @@
 #include "slices/image_reader.h"
 
 #include "slices/delta_index.h"
+#include "slices/parity.h"
 
 namespace hivegraph::slices {
 namespace {
@@ -29,7 +30,11 @@ absl::Status visit_chunks(SliceDirectory& directory, const SliceImage& slice,
   for (const DeltaChunk& chunk : slice.chunks) {
     if (chunk.unsaved_bytes) {
       visit(*chunk.unsaved_bytes);
-    } else if (const auto bytes = directory.read_extent(chunk.extent); bytes.ok()) {
+      continue;
+    }
+    absl::StatusOr<std::string> bytes = directory.read_extent(chunk.extent);
+    if (absl::IsDataLoss(bytes.status())) bytes = repair_chunk(directory, chunk.extent);
+    if (bytes.ok()) {
       visit(*bytes);
     } else if (damaged_chunks == DamagedChunks::SkipSlice || !absl::IsDataLoss(bytes.status())) {
       return bytes.status();
@@ -86,8 +91,9 @@ absl::StatusOr<bool> scan_slice(SliceDirectory& directory, const SliceImage& sli
 
 // Returns DataLoss if a byte that the slice needs is damaged. It decodes no row.
 absl::Status verify_slice(SliceDirectory& directory, const SliceImage& slice) {
-  RETURN_IF_ERROR(
-      visit_chunks(directory, slice, DamagedChunks::SkipSlice, [](std::string_view /*deltas*/) {}));
+  for (const DeltaChunk& chunk : slice.chunks) {
+    if (!chunk.unsaved_bytes) RETURN_IF_ERROR(directory.read_extent(chunk.extent).status());
+  }
   ASSIGN_OR_RETURN(const auto base, BaseFile::open(directory, slice.page_table));
   KeyRanges damaged_ranges;
   RETURN_IF_ERROR(visit_pages(*base, slice.get_bounds(), damaged_ranges,

@@ -1,7 +1,7 @@
 // Reads images that no store holds, and continues past damage. All calls block.
 //
-// A damaged page costs the keys between its fence and the next one. A damaged page table or chunk
-// costs its whole slice, because it can concern any key of that slice.
+// A damaged page costs the keys between its fence and the next one. A damaged page table costs its
+// whole slice, and so does a chunk that the parity of its file does not repair.
 #pragma once
 
 #include <vector>

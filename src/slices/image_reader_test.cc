@@ -95,8 +95,32 @@ TEST_F(ImageReaderTest, DamagedPageTableCostsItsSlice) {
   EXPECT_THAT(expect_intact_rows(*directory_, image_), ElementsAre(image_.range));
 }
 
-TEST_F(ImageReaderTest, DamagedChunkCostsItsSliceUnlessOutdatedRowsAreAccepted) {
+TEST_F(ImageReaderTest, ParityRepairsOneBlockOrAShortBurstAnywhereInADeltaFile) {
+  FileWriter writer(*directory_, FileKind::Deltas);
+  for (const char* key : {"k0002", "k0003", "k0004"}) {
+    expected_rows_[key] = std::string(7000, key[4]);
+    ByteBuffer bytes;
+    Delta{key, expected_rows_[key], false}.append_to(bytes);
+    get_slice().chunks.push_back({.extent = writer.append_extent(bytes.view()).value()});
+  }
+  const uint64_t size_bytes = writer.finish().value();
+  const FileExtent extent = get_slice().chunks.back().extent;
+  for (uint64_t start = 0; start + block_size_bytes <= size_bytes; start += 512) {
+    const uint64_t end = start + (block_size_bytes / (start % block_size_bytes == 0 ? 1 : 2));
+    for (uint64_t offset = start; offset < end; ++offset) damage_byte(extent, offset);
+    EXPECT_THAT(expect_intact_rows(*directory_, image_), IsEmpty()) << start;
+    for (uint64_t offset = start; offset < end; ++offset) damage_byte(extent, offset);
+  }
+  damage_extent(extent);
+  EXPECT_THAT(copy_slices(*directory_, *directory_, CopiedSlices::Damaged, image_).value()[family],
+              IsEmpty());
+  EXPECT_THAT(get_slice().chunks, IsEmpty());
+  EXPECT_THAT(expect_intact_rows(*directory_, image_), IsEmpty());
+}
+
+TEST_F(ImageReaderTest, UnrepairableChunkCostsItsSliceUnlessOutdatedRowsAreAccepted) {
   damage_extent(get_slice().chunks.front().extent);
+  damage_byte(get_slice().chunks.front().extent, block_size_bytes + 1);  // In the parity.
   expected_rows_["k0001"] = fmt::format("{:90}", 1);
   EXPECT_THAT(expect_intact_rows(*directory_, image_, DamagedChunks::SkipChunk), IsEmpty());
   EXPECT_THAT(expect_intact_rows(*directory_, image_), ElementsAre(image_.range));

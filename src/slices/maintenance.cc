@@ -74,6 +74,7 @@ void Maintenance::close_idle_followers() {
 // A delta file stays until every slice with a chunk in it has been rewritten, so slices that are
 // seldom written could keep any number of files that are otherwise obsolete.
 void Maintenance::mark_slices_in_sparse_files() {
+  constexpr size_t overhead_bytes = 2 * block_size_bytes;  // The padding and the parity.
   absl::flat_hash_map<const StoredFile*, uint64_t> live_bytes_by_file;
   uint64_t file_bytes = 0;
   uint64_t live_bytes = 0;
@@ -82,7 +83,7 @@ void Maintenance::mark_slices_in_sparse_files() {
     for (const DeltaChunk& chunk : slice->image.chunks) {
       if (!chunk.extent.file) continue;
       uint64_t& size_bytes = live_bytes_by_file[chunk.extent.file.get()];
-      if (size_bytes == 0) file_bytes += chunk.extent.file->size_bytes - block_size_bytes;
+      if (size_bytes == 0) file_bytes += chunk.extent.file->size_bytes - overhead_bytes;
       size_bytes += chunk.extent.size_bytes;
       live_bytes += chunk.extent.size_bytes;
     }
@@ -91,7 +92,7 @@ void Maintenance::mark_slices_in_sparse_files() {
   core_.visit_slices([&](const std::shared_ptr<Slice>& slice) {
     slice->needs_resave |= std::ranges::any_of(slice->image.chunks, [&](const DeltaChunk& chunk) {
       const StoredFile* file = chunk.extent.file.get();
-      return file && 3 * live_bytes_by_file[file] + block_size_bytes < file->size_bytes;
+      return file && 3 * live_bytes_by_file[file] + overhead_bytes < file->size_bytes;
     });
   });
 }

@@ -10,6 +10,7 @@
 #include "base/containers.h"
 #include "base/logging.h"
 #include "slices/commit_record.h"
+#include "slices/parity.h"
 #include "storage/repeated_read.h"
 
 namespace hivegraph::slices {
@@ -414,6 +415,10 @@ void SliceDirectory::stop_if_fatal(const absl::Status& status) {
 absl::StatusOr<FileExtent> FileWriter::append_extent(std::string_view bytes) {
   FileExtent extent{stored_file_, written_bytes_ + buffered_bytes_,
                     static_cast<uint32_t>(bytes.size()), compute_checksum(bytes)};
+  if (stored_file_->kind == FileKind::Deltas) {
+    parity_.resize(block_size_bytes);
+    add_to_parity(parity_, extent.offset, bytes);
+  }
   RETURN_IF_ERROR(append_bytes(bytes));
   return extent;
 }
@@ -445,6 +450,10 @@ absl::Status FileWriter::write_buffer() {
 }
 
 absl::StatusOr<uint64_t> FileWriter::finish() {
+  if (!parity_.empty()) {
+    const size_t padding_bytes = count_blocks(buffered_bytes_) * block_size_bytes - buffered_bytes_;
+    RETURN_IF_ERROR(append_bytes(std::string(padding_bytes, 0) + std::exchange(parity_, {})));
+  }
   if (buffered_bytes_ > 0) RETURN_IF_ERROR(write_buffer());
   if (file_.file) RETURN_IF_ERROR(file_.file->sync());
   file_ = {};

@@ -160,6 +160,7 @@ class FileWriter {
   std::span<char> buffer_;
   size_t buffered_bytes_ = 0;
   uint64_t written_bytes_ = 0;
+  std::string parity_;  // Of a delta file that is not empty. See parity.h.
 };
 
 }  // namespace hivegraph::slices

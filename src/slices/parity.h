@@ -1,0 +1,22 @@
+// A delta file ends with a parity block: the XOR of all its other blocks. A damaged chunk can
+// concern any key of its slice, so without it one bad byte in each replica would lose the slice.
+// Only a recovery uses it; a serving replica with a damaged chunk takes a snapshot instead.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "slices/slice_image.h"
+
+namespace hivegraph::slices {
+
+class SliceDirectory;
+
+// Adds the bytes at `file_offset` to `parity`, which has the size of one block.
+void add_to_parity(std::string& parity, uint64_t file_offset, std::string_view bytes);
+
+// Returns the original bytes of a chunk that fails its checksum, if all damage of its file lies in
+// one block or spans at most half a block. Otherwise returns DataLoss. Blocks.
+absl::StatusOr<std::string> repair_chunk(SliceDirectory& directory, const FileExtent& extent);
+
+}  // namespace hivegraph::slices
