@@ -51,7 +51,7 @@ struct StoreOptions {
   double split_requests_per_second = 250'000;
   Duration split_load_duration = 10s;
 
-  size_t snapshot_bytes_per_second = 96 * mebibyte;
+  size_t snapshot_bytes_per_second = 256 * mebibyte;
   size_t snapshot_chunk_size_bytes = 256 * kibibyte;
 
   // Durably stores one file of the superseded replica `replica_name`. Blocks; runs on any thread.
