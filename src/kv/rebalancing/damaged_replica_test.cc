@@ -189,7 +189,8 @@ TEST_F(DamagedReplicaTest, ReplacesReplicaThatCannotReplayMergeOfMissingShard) {
   {
     simulation::SimulatedRuntime runtime(*machines_[2], /*reactor_count=*/2);
     const auto directory =
-        slices::SliceDirectory::open(runtime, create_directory_options("/slices", options_)).value();
+        slices::SliceDirectory::open(runtime, create_directory_options("/slices", options_))
+            .value();
     RecoveredState state = read_checkpoints(*directory, /*reactor_count=*/2).value();
     ASSERT_EQ(state.replicas.erase(right_shard), 1U);
     state.reactor_state.tombstones.raise(right_shard, merged_shard_tombstone);

@@ -38,10 +38,6 @@ Task<absl::Status> LogReceiver::receive_chunk(std::string request) {
   const auto chunk = decode_trusted<LogChunk>(request);
   last_shard_ = chunk.shard;
   last_chunk_time_ = context_.reactor.get_time();
-  // Unlike a snapshot, the log must outpace the writes, so it has a guaranteed share. A reactor
-  // that leads nothing has the time that its leaders would take.
-  const bool has_leaders = std::ranges::any_of(replicas_.list_replicas(), &Replica::get_leader);
-  context_.reactor.get_scheduler().set_backlog(WorkClass::Transfer, has_leaders ? 0.6 : 1);
   for (const std::string_view block : chunk.blocks) {
     for (RetainedBlockReader reader(block); !reader.is_at_end();) {
       CO_RETURN_IF_ERROR(co_await wait_until([this] { return has_free_memory(); }));

@@ -79,7 +79,7 @@ Task<absl::StatusOr<raft::Index>> send_snapshot(const Transfer& transfer) {
   image.state = replica->get_state_machine().save_state();
 
   ChunkEncoder encoder(context.directory, std::move(image),
- context.options.snapshot_chunk_size_bytes);
+                       context.options.snapshot_chunk_size_bytes);
   const MonotonicTime start_time = context.reactor.get_time();
   for (; !encoder.is_done(); ++chunk.sequence, chunk.header.reset()) {
     const absl::StatusOr<std::string> request =

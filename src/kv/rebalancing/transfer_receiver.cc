@@ -21,7 +21,9 @@ void set_chunk_handler(rpc::Endpoint& endpoint, rpc::MessageType type, auto& rec
 
 TransferReceiver::TransferReceiver(StoreContext& context, ReplicaSet& replicas,
                                    ReplicaReplacer& replacer, ReplicaCollector& collector)
-    : log_receiver_(context, replicas),
+    : scheduler_(context.reactor.get_scheduler()),
+      replicas_(replicas),
+      log_receiver_(context, replicas),
       snapshot_receiver_(context, replicas, replacer, collector),
       warmer_(context.reactor, replicas) {
   context.endpoint.set_call_handler(
@@ -40,9 +42,18 @@ TransferReceiver::TransferReceiver(StoreContext& context, ReplicaSet& replicas,
                     received_chunk_count_);
 }
 
+// A reactor that leads nothing has the time that its leaders would take, and no write waits for its
+// log. Otherwise only the log has a guaranteed share, because it must outpace the writes.
+void TransferReceiver::update_backlogs() {
+  const bool has_leaders = std::ranges::any_of(replicas_.list_replicas(), &Replica::get_leader);
+  scheduler_.set_backlog(WorkClass::Transfer, has_leaders ? 0.6 : 1);
+  scheduler_.set_backlog(WorkClass::Snapshot, has_leaders ? 0 : 1);
+}
+
 absl::StatusOr<std::string> TransferReceiver::answer_offer(const TransferOffer& offer) {
   const TransferStart start{log_receiver_.find_start_index(offer)};
   if (!start.log_index) RETURN_IF_ERROR(snapshot_receiver_.check_offer(offer));
+  update_backlogs();
   return encode(start);
 }
 

@@ -18,7 +18,10 @@ class TransferReceiver {
 
  private:
   absl::StatusOr<std::string> answer_offer(const TransferOffer& offer);
+  void update_backlogs();
 
+  CoreScheduler& scheduler_;
+  const ReplicaSet& replicas_;
   LogReceiver log_receiver_;
   SnapshotReceiver snapshot_receiver_;
   SuccessorWarmer warmer_;

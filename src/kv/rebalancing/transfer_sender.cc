@@ -17,6 +17,8 @@ TransferSender::TransferSender(StoreContext& context, ReplicaSet& replicas, LogR
           context.runtime.create_executor("snapshot-read", 2, Runtime::JobPriority::Foreground)) {}
 
 void TransferSender::add_transfer(Replica& replica, raft::Peer receiver) {
+  // See TransferReceiver::update_backlogs().
+  context_.reactor.get_scheduler().set_backlog(WorkClass::Snapshot, 0);
   queued_transfers_.push_back({context_, replicas_, read_executor_, next_send_time_,
                                replica.get_name(), replica.get_raft().get_hard_state().term,
                                receiver, retainer_.start_retention(replica)});
