@@ -179,7 +179,9 @@ void ReactorStore::set_route_listener(Callback<const Route&> listener) {
 
 raft::Candidacy ReactorStore::get_candidacy() const {
   if (is_draining_) return raft::Candidacy::None;
-  return is_leadership_avoided_ ? raft::Candidacy::LastResort : raft::Candidacy::Normal;
+  // A new leader serves only once it has applied its log.
+  return is_leadership_avoided_ || context_.is_apply_paused ? raft::Candidacy::LastResort
+                                                            : raft::Candidacy::Normal;
 }
 
 void ReactorStore::drain_leaders(Callback<> on_drained) {

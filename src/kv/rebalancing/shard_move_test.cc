@@ -61,6 +61,24 @@ TEST_F(NodeStoreTest, PlannedTransferWaitsUntilTheSuccessorHasPrefetched) {
   EXPECT_EQ(get_statistics(1).engine_metrics.miss_count, 0U);
 }
 
+TEST_F(NodeStoreTest, FollowerThatCannotApplyRefusesALeaderTransfer) {
+  start_cluster();
+  put_rows(10);
+  nodes_[1].reset();
+  options_.memory_bytes = 512 * kibibyte;
+  start_node(1);
+  simulation_.run_for(1s);
+  for (const char* name : {"slice-save", "slice-io"})
+    nodes_[1]->runtime.set_executor_delay(name, 1h);
+  expected_rows_["large"] = std::string(48 * kibibyte, 'v');
+  ASSERT_TRUE(write_value({.key = "large", .value = expected_rows_["large"]}).ok());
+  simulation_.run_for(1s);
+  EXPECT_EQ(run_admin({.operation = AdminOperation::TransferLeader, .nodes = {get_node_id(1)}}),
+            absl::FailedPreconditionError("node 2 did not take over"));
+  put_rows(10);
+  expect_all_rows();
+}
+
 // Node 3 receives about 8 rows a second.
 class SlowSnapshotTest : public NodeStoreTest {
  protected:
