@@ -8,6 +8,7 @@
 #include "slices/store_options.h"
 
 namespace hivegraph::slices {
+class SliceDirectory;
 class SliceStore;
 }  // namespace hivegraph::slices
 

@@ -11,7 +11,7 @@
 #include "runtime/system_runtime.h"
 #include "runtime/termination_signal.h"
 #include "server/host.h"
-#include "slices/store_options.h"
+#include "slices/store_core.h"
 
 namespace hivegraph::server {
 namespace {

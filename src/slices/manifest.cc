@@ -16,6 +16,7 @@ namespace {
 
 constexpr uint64_t mirrored_file_magic = 0x7365'6369'6c73'6768;  // "hgslices"
 constexpr uint64_t format_version = 1;
+constexpr size_t max_write_bytes = mebibyte;
 
 struct CopyHeader {
   uint64_t checksum;  // Of the other fields and the content.
@@ -75,12 +76,19 @@ FileExtent read_extent(ByteReader& input, const FilesById& files) {
   return extent;
 }
 
-void append_shard(ByteBuffer& output, const ShardImage& shard) {
+void move_bytes(ByteBuffer& source, absl::Cord& target) {
+  target.Append({source.data(), source.size()});
+  source.clear();
+}
+
+// `output` holds the bytes that follow `preceding_output`.
+void append_shard(absl::Cord& preceding_output, ByteBuffer& output, const ShardImage& shard) {
   append_varints(output, shard.id, shard.lane, shard.log_position, shard.is_damaged);
   output.append_string(shard.range.start);
   output.append_string(shard.range.end);
   output.append_value(static_cast<uint32_t>(shard.state.size()));
-  for (const auto chunk : shard.state.Chunks()) output.append({chunk.data(), chunk.size()});
+  move_bytes(output, preceding_output);
+  preceding_output.Append(shard.state);
   for (const std::vector<SliceImage>& slices : shard.slices) {
     append_varints(output, slices.size());
     for (const SliceImage& slice : slices) {
@@ -124,6 +132,34 @@ ShardImage read_shard(ByteReader& input, const FilesById& files) {
   return shard;
 }
 
+// Returns the header, `content` and the padding.
+absl::Cord format_copy(const absl::Cord& content) {
+  CopyHeader header{0, mirrored_file_magic, format_version, content.size()};
+  XXH3_state_t hash;
+  XXH3_64bits_reset(&hash);
+  XXH3_64bits_update(&hash, &header.magic, sizeof(header) - sizeof(header.checksum));
+  for (const auto chunk : content.Chunks()) XXH3_64bits_update(&hash, chunk.data(), chunk.size());
+  header.checksum = XXH3_64bits_digest(&hash);
+  absl::Cord copy(std::string(view_bytes(header)));
+  copy.Append(content);
+  copy.Append(std::string((count_blocks(copy.size()) * block_size_bytes) - copy.size(), '\0'));
+  return copy;
+}
+
+// Writes `copy` twice, through a buffer of bounded size.
+absl::Status write_copies(File& file, const absl::Cord& copy) {
+  FileWindow window;
+  for (size_t offset = 0; offset < copy.size(); offset += max_write_bytes) {
+    const absl::Cord part = copy.Subcord(offset, max_write_bytes);
+    const std::span<char> buffer = window.prepare_read(0, part.size());
+    char* position = buffer.data();
+    for (const auto chunk : part.Chunks()) position = std::ranges::copy(chunk, position).out;
+    RETURN_IF_ERROR(file.write_at(offset, {buffer.data(), buffer.size()}));
+    RETURN_IF_ERROR(file.write_at(copy.size() + offset, {buffer.data(), buffer.size()}));
+  }
+  return file.sync();
+}
+
 }  // namespace
 
 std::vector<std::shared_ptr<const StoredFile>> list_files(std::span<const ShardImage> shards) {
@@ -144,15 +180,17 @@ std::vector<std::shared_ptr<const StoredFile>> list_files(std::span<const ShardI
   return files;
 }
 
-std::string encode_manifest(const Manifest& manifest) {
+absl::Cord encode_manifest(const Manifest& manifest) {
+  absl::Cord result;
   ByteBuffer output;
   const auto files = list_files(manifest.shards);
   append_varints(output, manifest.log_position, manifest.next_file_id, manifest.sequence,
                  files.size(), manifest.shards.size());
   output.append_string(manifest.reactor_state);
   for (const auto& file : files) append_varints(output, file->id, file->kind, file->size_bytes);
-  for (const ShardImage& shard : manifest.shards) append_shard(output, shard);
-  return std::string(output.view());
+  for (const ShardImage& shard : manifest.shards) append_shard(result, output, shard);
+  move_bytes(output, result);
+  return result;
 }
 
 absl::StatusOr<Manifest> decode_manifest(
@@ -181,17 +219,14 @@ absl::StatusOr<Manifest> decode_manifest(
 }
 
 absl::StatusOr<size_t> write_mirrored_file(FileSystem& file_system, const std::string& path,
-                                           std::string_view content) {
-  const size_t copy_bytes = sizeof(CopyHeader) + content.size();
-  const size_t padded_bytes = count_blocks(copy_bytes) * block_size_bytes;
-  std::string bytes(2 * padded_bytes, '\0');
-  store_bytes(
-      store_value(bytes.data(), CopyHeader{0, mirrored_file_magic, format_version, content.size()}),
-      content);
-  store_value(bytes.data(), compute_copy_checksum({bytes.data(), copy_bytes}));
-  store_bytes(bytes.data() + padded_bytes, {bytes.data(), copy_bytes});
-  RETURN_IF_ERROR(file_system.write_file(path, bytes));
-  return bytes.size();
+                                           const absl::Cord& content) {
+  const absl::Cord copy = format_copy(content);
+  const std::string temporary_path = path + ".tmp";
+  RETURN_IF_ERROR(file_system.remove_path(temporary_path));
+  ASSIGN_OR_RETURN(const std::unique_ptr<File> file, file_system.open_file(temporary_path));
+  RETURN_IF_ERROR(write_copies(*file, copy));
+  RETURN_IF_ERROR(file_system.rename_path(temporary_path, path));
+  return 2 * copy.size();
 }
 
 absl::StatusOr<std::string> read_mirrored_file(FileSystem& file_system, const std::string& path) {

@@ -24,7 +24,8 @@ struct Manifest {
 // Returns each file that `shards` refer to once, ordered by ID.
 std::vector<std::shared_ptr<const StoredFile>> list_files(std::span<const ShardImage> shards);
 
-std::string encode_manifest(const Manifest& manifest);
+// The result shares the memory of the shards' states, which can be large.
+absl::Cord encode_manifest(const Manifest& manifest);
 // `share_file` returns the one object that represents a file in this process.
 absl::StatusOr<Manifest> decode_manifest(
     std::string_view bytes,
@@ -35,7 +36,11 @@ absl::StatusOr<Manifest> decode_manifest(
 
 // Returns the size of the file.
 absl::StatusOr<size_t> write_mirrored_file(FileSystem& file_system, const std::string& path,
-                                           std::string_view content);
+                                           const absl::Cord& content);
+inline absl::StatusOr<size_t> write_mirrored_file(FileSystem& file_system, const std::string& path,
+                                                  std::string content) {
+  return write_mirrored_file(file_system, path, absl::Cord(std::move(content)));
+}
 // Returns DataLoss if both copies are damaged, and FailedPrecondition for an unknown version.
 absl::StatusOr<std::string> read_mirrored_file(FileSystem& file_system, const std::string& path);
 

@@ -111,6 +111,7 @@ TEST_F(SliceModelTest, CrashPointsRevealPlantedDefects) {
   const std::pair<DiskCall, std::string_view> omitted_calls[] = {{DiskCall::Sync, ".base"},
                                                                  {DiskCall::Sync, ".deltas"},
                                                                  {DiskCall::Write, ".deltas"},
+                                                                 {DiskCall::Sync, ".tmp"},
                                                                  {DiskCall::Replace, "layout"}};
   for (const auto& [omitted_call, suffix] : omitted_calls) {
     const auto omit_call = [&](DiskCall call,

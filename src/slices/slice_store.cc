@@ -8,7 +8,7 @@ namespace {
 constexpr size_t min_memory_bytes = 64 * kibibyte;
 // Obsolete files wait for a checkpoint until they are this old, or this part of the bases.
 constexpr Duration max_obsolete_age = 30s;
-constexpr uint64_t max_obsolete_divisor = 16;
+constexpr uint64_t max_obsolete_divisor = 8;
 
 // The keys keep their strings alive, so an address cannot be reused while the map exists.
 using SavedChunks = absl::flat_hash_map<std::shared_ptr<const std::string>, FileExtent>;
@@ -135,7 +135,8 @@ Task<absl::Status> SliceStore::write_checkpoint(absl::AnyInvocable<CheckpointSta
     co_await await_callback(
         [&](auto on_done) { checkpoint_waiters_.emplace_back(std::move(on_done)); });
   }
-  const absl::Status status = co_await save_checkpoint(capture());
+  const absl::Status status =
+      co_await save_checkpoint(capture ? std::optional(capture()) : std::nullopt);
   core_.directory.stop_if_fatal(status);
   is_checkpoint_running_ = !checkpoint_waiters_.empty();
   if (is_checkpoint_running_) {
@@ -145,8 +146,9 @@ Task<absl::Status> SliceStore::write_checkpoint(absl::AnyInvocable<CheckpointSta
   co_return status;
 }
 
-Task<absl::Status> SliceStore::save_checkpoint(CheckpointState state) {
-  Manifest manifest{state.log_position, std::move(state.reactor_state)};
+Task<absl::Status> SliceStore::save_checkpoint(std::optional<CheckpointState> state) {
+  Manifest manifest;
+  if (state) manifest = {state->log_position, std::move(state->reactor_state)};
   for (const auto& [id, shard] : core_.shards) manifest.shards.push_back(shard->create_snapshot());
   const uint64_t released_bytes = core_.obsolete_bytes;
 
@@ -166,6 +168,7 @@ Task<absl::Status> SliceStore::save_checkpoint(CheckpointState state) {
     }
   });
   core_.update_usage();
+  if (!state) co_return absl::OkStatus();
 
   CO_ASSIGN_OR_RETURN(const size_t manifest_bytes,
                       co_await run_job(directory.get_checkpoint_executor(), core_.reactor, [&] {
@@ -188,9 +191,7 @@ Task<absl::Status> SliceStore::save_checkpoint(CheckpointState state) {
   co_return absl::OkStatus();
 }
 
-bool SliceStore::is_checkpoint_due() const {
-  if (is_checkpoint_running_) return false;
-  if (core_.usage.unsaved_bytes >= core_.limits.get_unsaved_limit_bytes()) return true;
+bool SliceStore::has_due_obsolete_files() const {
   const uint64_t max_obsolete_bytes = std::max<uint64_t>(
       core_.usage.base_bytes / max_obsolete_divisor, 2 * core_.limits.slice.max_base_bytes);
   return core_.obsolete_bytes > 0 &&

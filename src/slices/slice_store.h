@@ -73,8 +73,17 @@ class SliceStore {
   // `capture` may call ShardRows::set_state(). Returns ResourceExhausted if the disk is full; a
   // restart then finds this checkpoint or an earlier one. Any other error has stopped the node.
   Task<absl::Status> write_checkpoint(absl::AnyInvocable<CheckpointState()> capture);
-  // Whether unsaved deltas or obsolete files call for a checkpoint.
-  bool is_checkpoint_due() const;
+  // The first half of a checkpoint. It frees the memory of the deltas, but a restart does not find
+  // them. It costs less, because a manifest holds the state of every shard.
+  Task<absl::Status> save_deltas() { return write_checkpoint(nullptr); }
+  // Whether either of the next two calls for a checkpoint.
+  bool is_checkpoint_due() const {
+    return !is_checkpoint_running_ && (has_due_deltas() || has_due_obsolete_files());
+  }
+  bool has_due_deltas() const {
+    return core_.usage.unsaved_bytes >= core_.limits.get_unsaved_limit_bytes();
+  }
+  bool has_due_obsolete_files() const;
   // Whether a checkpoint would save deltas or release files.
   bool has_unsaved_changes() const {
     return core_.usage.unsaved_bytes > 0 || core_.obsolete_bytes > 0 ||
@@ -112,7 +121,7 @@ class SliceStore {
  private:
   ShardRows& get_shard(ShardId id) const;
   ShardRows& add_shard(ShardImage image);
-  Task<absl::Status> save_checkpoint(CheckpointState state);
+  Task<absl::Status> save_checkpoint(std::optional<CheckpointState> state);
 
   StoreCore core_;
   SliceLoader loader_;

@@ -59,6 +59,8 @@ void StoreCore::update_usage() {
     usage.indexed_delta_bytes += slice->open->index.get_delta_memory_bytes();
     ++usage.open_slice_count;
   });
+  // An update starts the rewrites, so it must come before the deltas can overload the store.
+  max_growth_bytes_ = std::min<uint64_t>(limits.batch_bytes, get_delta_budget_bytes() / 2);
   close_excess_slices();
   const size_t min_capacity_bytes =
       std::clamp(reserved_cache_bytes_, limits.memory_bytes / 8, limits.memory_bytes / 2);

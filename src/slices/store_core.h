@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <algorithm>
 #include <memory>
 
 #include "runtime/core_scheduler.h"
@@ -13,6 +14,29 @@ namespace hivegraph::slices {
 inline double compute_ratio(uint64_t numerator, uint64_t denominator) {
   return static_cast<double>(numerator) / static_cast<double>(std::max<uint64_t>(denominator, 1));
 }
+
+// The bounds that follow from the options and the current memory limit.
+struct StoreLimits {
+  explicit StoreLimits(const SliceStoreOptions& options)
+      : memory_bytes(options.memory_bytes),
+        slice{.max_base_bytes = std::min(options.max_slice_bytes, memory_bytes / 8),
+              .max_fence_bytes = std::min(memory_bytes / 32, SliceLimits().max_fence_bytes)},
+        max_slice_delta_bytes(std::min(slice.max_base_bytes / 4, memory_bytes / 32)),
+        batch_bytes(std::clamp(memory_bytes / 256, block_size_bytes, mebibyte)) {}
+
+  // A checkpoint is due at this many unsaved bytes, and the store is overloaded at four times that.
+  size_t get_unsaved_limit_bytes() const { return memory_bytes / 32; }
+  // Rewrites keep the indexed deltas below this.
+  size_t get_index_limit_bytes() const { return memory_bytes / 6; }
+  // Beyond this, the least recently read slices are closed.
+  size_t get_open_limit_bytes() const { return memory_bytes / 2; }
+  size_t get_load_limit_bytes() const { return std::min(memory_bytes / 128, 2 * mebibyte); }
+
+  size_t memory_bytes;
+  SliceLimits slice;
+  size_t max_slice_delta_bytes;
+  size_t batch_bytes;  // Of one background read or write.
+};
 
 // The state that the parts of one SliceStore share: its shards, its cache and its memory budget.
 class StoreCore {
@@ -27,7 +51,7 @@ class StoreCore {
   // Schedules update_usage() once enough has accumulated. It frees nothing before it returns.
   void record_growth(size_t memory_bytes) {
     growth_bytes_ += memory_bytes;
-    if (growth_bytes_ >= limits.batch_bytes) schedule_usage_update();
+    if (growth_bytes_ >= max_growth_bytes_) schedule_usage_update();
   }
   void schedule_usage_update();
   // Recomputes `usage`, closes slices if they need too much, and gives the rest to the cache.
@@ -87,6 +111,7 @@ class StoreCore {
 
   size_t reserved_cache_bytes_ = 0;
   size_t growth_bytes_ = 0;
+  size_t max_growth_bytes_ = 0;
   bool is_update_scheduled_ = false;
 };
 

@@ -1,8 +1,7 @@
 #pragma once
 
-#include <algorithm>
-
-#include "slices/base_file.h"
+#include "base/types.h"
+#include "runtime/runtime.h"
 
 namespace hivegraph::slices {
 
@@ -25,29 +24,6 @@ struct SliceStoreOptions {
   // If set, the cache has huge pages, which this executor faults in. Up to 6 MiB of them are then
   // resident beyond `memory_bytes`, so a small store should have none.
   Executor* prefault_executor = nullptr;
-};
-
-// The bounds that follow from the options and the current memory limit.
-struct StoreLimits {
-  explicit StoreLimits(const SliceStoreOptions& options)
-      : memory_bytes(options.memory_bytes),
-        slice{.max_base_bytes = std::min(options.max_slice_bytes, memory_bytes / 8),
-              .max_fence_bytes = std::min(memory_bytes / 32, SliceLimits().max_fence_bytes)},
-        max_slice_delta_bytes(std::min(slice.max_base_bytes / 4, memory_bytes / 32)),
-        batch_bytes(std::clamp(memory_bytes / 256, block_size_bytes, mebibyte)) {}
-
-  // A checkpoint is due at this many unsaved bytes, and the store is overloaded at four times that.
-  size_t get_unsaved_limit_bytes() const { return memory_bytes / 32; }
-  // Rewrites keep the indexed deltas below this.
-  size_t get_index_limit_bytes() const { return memory_bytes / 6; }
-  // Beyond this, the least recently read slices are closed.
-  size_t get_open_limit_bytes() const { return memory_bytes / 2; }
-  size_t get_load_limit_bytes() const { return std::min(memory_bytes / 128, 2 * mebibyte); }
-
-  size_t memory_bytes;
-  SliceLimits slice;
-  size_t max_slice_delta_bytes;
-  size_t batch_bytes;  // Of one background read or write.
 };
 
 // Counters since the store was constructed.

@@ -73,10 +73,11 @@ void Checkpointer::on_changes(size_t logged_size_bytes) {
   if (is_writing_ || context_.is_offline) return;
   const slices::SliceStore& store = context_.slice_store;
   const MonotonicTime now = context_.reactor.get_time();
-  if (store.is_checkpoint_due() ||
-      (context_.is_started() &&
-       (logged_size_bytes_ > log_limit_bytes_ || is_pinning_log() || now >= due_time_))) {
+  if (context_.is_started() && (logged_size_bytes_ > log_limit_bytes_ || is_pinning_log() ||
+                                now >= due_time_ || store.has_due_obsolete_files())) {
     spawn_task(write_checkpoint());
+  } else if (store.has_due_deltas()) {
+    spawn_task(save_deltas());
   } else if (logged_size_bytes_ > 0 || store.has_unsaved_changes()) {
     schedule_checkpoint(now + context_.options.checkpoint_interval);
   }
@@ -90,6 +91,7 @@ void Checkpointer::schedule_checkpoint(MonotonicTime due_time) {
 
 Task<> Checkpointer::wait_for_checkpoint(Duration max_delay) {
   schedule_checkpoint(context_.reactor.get_time() + max_delay);
+  poll_timer_->schedule_after(0s);  // The due time can have passed during the replay.
   co_await await_callback([this](auto on_done) { waiters_.emplace_back(std::move(on_done)); });
 }
 
@@ -115,29 +117,35 @@ Task<> Checkpointer::save_and_stop() {
   context_.runtime.request_stop(co_await save_replicas());
 }
 
-Task<> Checkpointer::write_checkpoint() {
-  is_writing_ = true;
-  // A checkpoint during the replay only frees memory.
-  const bool is_started = context_.is_started();
-  std::vector<Callback<>> waiters;
-  if (is_started) {
-    waiters.swap(waiters_);
-    due_time_ = MonotonicTime::max();
-    timer_->cancel();
-  }
-  covered_size_bytes_ = std::exchange(logged_size_bytes_, 0);
-  log_limit_bytes_ = draw_log_limit();
-  const storage::LogPosition log_position = context_.log.get_end_position();
-
+Task<> Checkpointer::write_until_saved(absl::AnyInvocable<Task<absl::Status>()> write) {
   for (bool has_warned = false;; has_warned = true) {
-    const absl::Status status = co_await save_replicas();
-    if (status.ok()) break;
-    if (!absl::IsResourceExhausted(status)) co_return context_.runtime.request_stop(status);
+    const absl::Status status = co_await write();
+    if (status.ok()) co_return;
+    if (!absl::IsResourceExhausted(status)) {
+      co_await await_callback([&](auto /*on_done*/) { context_.runtime.request_stop(status); });
+    }
     if (!has_warned) log_warning("a checkpoint waits for disk space: {}", status.ToString());
     co_await sleep_for(context_.reactor, full_disk_retry_interval);
   }
+}
 
-  if (is_started) context_.log.release(context_.reactor, log_position);
+Task<> Checkpointer::save_deltas() {
+  is_writing_ = true;
+  co_await write_until_saved([this] { return context_.slice_store.save_deltas(); });
+  is_writing_ = false;
+  on_changes(0);
+}
+
+Task<> Checkpointer::write_checkpoint() {
+  is_writing_ = true;
+  std::vector<Callback<>> waiters = std::exchange(waiters_, {});
+  due_time_ = MonotonicTime::max();
+  timer_->cancel();
+  covered_size_bytes_ = std::exchange(logged_size_bytes_, 0);
+  log_limit_bytes_ = draw_log_limit();
+  const storage::LogPosition log_position = context_.log.get_end_position();
+  co_await write_until_saved([this] { return save_replicas(); });
+  context_.log.release(context_.reactor, log_position);
   ++context_.statistics.checkpoint_count;
   for (Callback<>& on_done : waiters) on_done();
   is_writing_ = false;

@@ -36,7 +36,10 @@ class Checkpointer {
   bool is_pinning_log() const;
   bool is_log_too_long() const;
   void update_apply_pause();
+  Task<> save_deltas();
   Task<> write_checkpoint();
+  // Repeats `write` while the disk is full. After any other error it never returns.
+  Task<> write_until_saved(absl::AnyInvocable<Task<absl::Status>()> write);
   Task<absl::Status> save_replicas();
 
   StoreContext& context_;

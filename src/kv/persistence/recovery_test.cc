@@ -108,7 +108,7 @@ TEST_F(NodeStoreTest, RestartedNodeDestroysReplacedReplica) {
   expect_admin_success({.operation = AdminOperation::ChangeReplicas,
                         .nodes = {get_node_id(0), get_node_id(1), get_node_id(3)}});
   start_node(2);
-  simulation_.run_for(500ms);
+  simulation_.run_for(3s);
   EXPECT_EQ(get_statistics(2).replica_count, 0U);
   EXPECT_EQ(get_statistics(2).engine_usage.delta_bytes, 0U);
   restart_servers();

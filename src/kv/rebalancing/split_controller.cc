@@ -6,6 +6,8 @@ namespace hivegraph::kv {
 namespace {
 
 constexpr Duration load_window = 1s;
+// With very little memory, the sampled pages may never be cached together.
+constexpr Duration median_timeout = 10s;
 constexpr size_t max_sampled_key_count = 64;
 // An estimate reads the counters of every slice, which is too slow for each entry.
 constexpr Duration size_check_interval = 50ms;
@@ -130,7 +132,7 @@ Task<absl::Status> SplitController::split_shard(std::string key) {
 Task<std::string> SplitController::find_median_key() {
   std::optional<std::string> key;
   co_await runner_.wait_until(
-      [&] { return (key = replica_.find_rows()->find_median_key()).has_value(); });
+      [&] { return (key = replica_.find_rows()->find_median_key()).has_value(); }, median_timeout);
   co_return key.value_or("");
 }
 

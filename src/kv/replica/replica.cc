@@ -200,12 +200,19 @@ void Replica::resume_blocked_work() {
   if (has_unapplied_commits() || has_waiting_operation_) schedule_processing();
 }
 
-// Requests wait for their own loads. Any other miss is that of an operation.
+// Requests wait for their own loads, so any other miss is that of an operation. It must repeat its
+// reads inside the callback, or the store would not keep its earlier pages for it.
 void Replica::wait_for_missed_rows() {
-  if (!has_waiting_operation_) return;
-  if (slices::ShardRows* rows = find_rows(); rows && rows->take_miss()) {
-    rows->wait_for_load(lifetime_.guard_callback([this] { resume_blocked_work(); }));
-  }
+  if (!has_waiting_operation_ || is_operation_loading_ || !find_rows()->take_miss()) return;
+  is_operation_loading_ = true;
+  find_rows()->wait_for_load(lifetime_.guard_callback([this] {
+    is_operation_loading_ = false;
+    if (!leader_) return;
+    find_rows()->take_miss();
+    leader_->resume_operations();
+    wait_for_missed_rows();
+    if (!is_operation_loading_) schedule_processing();
+  }));
 }
 
 void Replica::prefetch_leader_state() const {

@@ -87,7 +87,7 @@ class Replica final : public Shard, private EntryApplier::Owner {
   // `sync_duration` is from the append of the log record.
   void on_persisted(uint64_t log_sequence, uint64_t write_sequence, Duration sync_duration);
   const trace::QuorumTracer& get_quorum_tracer() const { return quorum_tracer_; }
-  // Continues the entries and operations that a load or a pause of applying has blocked.
+  // Continues the entries and operations that a pause of applying has blocked.
   void resume_blocked_work();
 
   void schedule_processing() override {
@@ -226,6 +226,7 @@ class Replica final : public Shard, private EntryApplier::Owner {
   bool has_apply_backlog_ = false;
   bool has_waiting_operation_ = false;
   bool is_successor_ = false;
+  bool is_operation_loading_ = false;
   bool has_leader_role_ = false;  // That of the rows.
   uint32_t last_sync_us_ = 0;
   trace::QuorumTracer quorum_tracer_;

@@ -23,9 +23,7 @@ class FaultyFileSystem final : public FileSystem {
     return std::make_unique<FaultyFile>(*this, path, std::move(file));
   }
   absl::Status write_file(const std::string& path, std::string_view content) override {
-    if (auto status = intercept_call(DiskCall::Replace, path)) return *status;
-    RETURN_IF_ERROR(target_.write_file(path, content));
-    return intercept_call(DiskCall::SyncDirectory, path).value_or(absl::OkStatus());
+    return target_.write_file(path, content);
   }
   absl::Status remove_path(const std::string& path) override {
     if (auto status = intercept_call(DiskCall::Remove, path)) return *status;
@@ -47,7 +45,9 @@ class FaultyFileSystem final : public FileSystem {
     return target_.list_directory(path);
   }
   absl::Status rename_path(const std::string& source, const std::string& target) override {
-    return target_.rename_path(source, target);
+    if (auto status = intercept_call(DiskCall::Replace, target)) return *status;
+    RETURN_IF_ERROR(target_.rename_path(source, target));
+    return intercept_call(DiskCall::SyncDirectory, target).value_or(absl::OkStatus());
   }
 
   Interceptor intercept;
