@@ -173,6 +173,30 @@ TEST_F(RecoveryTest, RetainedLogOfADamagedReplicaContinuesALaggingOne) {
   expect_all_keys("new", 2);
 }
 
+// Their rows exceed one response, and the lagging replica's deltas the memory of one replay.
+TEST_F(RecoveryTest, LaggingRetiredStoreSuppliesMegabytesOfLostRows) {
+  options_.store.memory_bytes = 32 * mebibyte;
+  options_.store.checkpoint_interval = 200ms;
+  options_.log.segment_size_bytes = 16 * mebibyte;
+  create_loaded_cluster();
+  crash_node(1);
+  const auto make_value = [](int index) { return fmt::format("{:60000}", index); };
+  for (int index = 0; index < 100; ++index) {
+    ASSERT_EQ(put_value(0, fmt::format("\x09{}", index), make_value(index)), absl::OkStatus());
+  }
+  simulation_.run_for(2s);
+  for (const size_t index : {0, 2}) crash_node(index);
+  damage_rows(2, {"k\x08", "k\x10"});
+  invalidate_store(1);
+  for (const size_t index : {1, 2}) start_node(index);
+  ASSERT_GT(recover_shards(2), 0);
+  expect_all_keys("old", 2);
+  for (int index = 0; index < 100; ++index) {
+    EXPECT_TRUE(get_value(2, fmt::format("\x09{}", index)).value_or("") == make_value(index));
+  }
+  EXPECT_TRUE(absl::IsNotFound(get_disk(2).list_directory("/data/superseded").status()));
+}
+
 TEST_F(RecoveryReplayTest, EntriesOfARemovedReplicaOutlastARestartBetweenAttempts) {
   crash_node(1);
   put_new_keys();

@@ -7,7 +7,7 @@ from contextlib import suppress
 from harness import Node, run_program, wait_until
 from known_issues import detect_known_issue, expect_known_issue
 from test_bad_sectors import (
-    TABLES,
+    DELTAS,
     CreateCluster,
     fail_first_start,
     start_cluster,
@@ -17,7 +17,7 @@ from test_bad_sectors import (
 
 def check_node_keeps_running(node: Node, refusal_message: str) -> None:
     """`refusal_message` is the logged reason why the store is not rebuilt."""
-    fail_first_start(node, TABLES).launch_node()
+    fail_first_start(node, DELTAS).launch_node()
     wait_for_message(node, refusal_message)
     # The scrubber reads the sector every 2 s.
     with suppress(subprocess.TimeoutExpired):

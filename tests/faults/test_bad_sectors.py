@@ -9,18 +9,18 @@ import pytest
 from file_faults import FileFaults
 from harness import Cluster, Node, execute_pipeline, run_hivegraph, run_program, wait_until
 from known_issues import detect_known_issue, expect_known_issue
-from test_unreadable_tables import SELECTED_VALUE, VALUES, check_values
+from store_files import wait_until_stored
+from test_unreadable_data_files import SELECTED_VALUE, VALUES, check_values
 
 CreateCluster = Callable[..., Cluster]
 RETIREMENT_MESSAGE = "moving the store to"
-TABLES = "engine/*.sst"
+BASES = "slices/*.base"
+DELTAS = "slices/*.deltas"
 SEGMENTS = "log/*.segment"
-PAGES = "engine/pages"
 SMALL_FILES = [
-    "engine/MANIFEST-*",
-    "engine/CURRENT",
-    "engine/IDENTITY",
-    "log/ENGINE_SEQUENCE",
+    "slices/manifest-*",
+    "slices/layout",
+    "log/MANIFEST_VERSIONS",
     "log/FORMAT",
     "metadata",
     "progress",
@@ -31,24 +31,20 @@ def start_cluster(
     create_cluster: CreateCluster,
     node_count: int = 3,
     dead_node_timeout_ms: int = 2000,
-    engine: str = "rocksdb",
+    pattern: str = DELTAS,
 ) -> Cluster:
-    """Returns once every node's engine holds SELECTED_VALUE."""
+    """Returns once every node has SELECTED_VALUE in a delta file, or in a base for BASES."""
     arguments = [
         "--checkpoint-interval-ms=200",
         "--scrub-interval-ms=2000",
         f"--dead-node-timeout-ms={dead_node_timeout_ms}",
-        f"--engine={engine}",
     ]
     cluster = create_cluster(node_count, thread_count=1, server_arguments=arguments)
     cluster.start()
     cluster.initialize(replica_count=node_count)
     execute_pipeline(cluster.connect(), [("KV.PUT", *row) for row in VALUES.items()])
-    pattern = PAGES if engine == "pages" else TABLES
-    wait_until(
-        lambda: all(find_sector(node, pattern) for node in cluster.nodes),
-        "a checkpoint has written the value",
-    )
+    for node in cluster.nodes:
+        wait_until_stored(node, SELECTED_VALUE, ".base" if pattern == BASES else ".deltas")
     return cluster
 
 
@@ -78,9 +74,9 @@ def wait_for_message(node: Node, message: str) -> None:
     assert message in node.read_log()
 
 
-@pytest.mark.parametrize("pattern", [TABLES, SEGMENTS, PAGES, *SMALL_FILES])
+@pytest.mark.parametrize("pattern", [BASES, DELTAS, SEGMENTS, *SMALL_FILES])
 def test_store_with_bad_sector_is_rebuilt(create_cluster: CreateCluster, pattern: str) -> None:
-    cluster = start_cluster(create_cluster, engine="pages" if pattern == PAGES else "rocksdb")
+    cluster = start_cluster(create_cluster, pattern=pattern)
     node = cluster.nodes[0]
     fail_first_start(node, pattern).launch_node()
     wait_for_message(node, RETIREMENT_MESSAGE)
@@ -135,12 +131,12 @@ def test_store_is_kept_if_second_one_would_fill_disk(create_cluster: CreateClust
         run_program("umount", volume)
 
 
-@pytest.mark.parametrize("pattern", [TABLES, SEGMENTS])
+@pytest.mark.parametrize("pattern", [BASES, DELTAS, SEGMENTS])
 @pytest.mark.parametrize(("node_count", "failing_count"), [(1, 1), (3, 2), (3, 3)])
 def test_stores_of_majority_are_kept(
     create_cluster: CreateCluster, pattern: str, node_count: int, failing_count: int
 ) -> None:
-    cluster = start_cluster(create_cluster, node_count)
+    cluster = start_cluster(create_cluster, node_count, pattern=pattern)
     faults = {node: fail_first_start(node, pattern) for node in cluster.nodes[:failing_count]}
     for node in [*faults] * 2:
         faults[node].launch_node()
@@ -156,7 +152,7 @@ def test_stores_of_majority_are_kept(
 @expect_known_issue("an unreadable sector stops every start of a node that a shard needs")
 def test_only_replica_keeps_running_with_bad_sector(create_cluster: CreateCluster) -> None:
     [node] = start_cluster(create_cluster, node_count=1).nodes
-    faults = fail_first_start(node, TABLES)
+    faults = fail_first_start(node, DELTAS)
     faults.launch_node()
     wait_for_message(node, "keeping the store")
     # The scrubber reads the sector every 2 s.
@@ -182,7 +178,7 @@ def test_member_with_stale_routes_approves_no_retirement(create_cluster: CreateC
     for shard in cluster.run_json("shard", "list"):
         cluster.run("shard", "move", shard["id"], "--from", source.address, "--to", target.address)
     source.kill()
-    faults = fail_first_start(target, "engine/CURRENT")
+    faults = fail_first_start(target, "slices/layout")
     stale_member.start()
     wait_until(lambda: cluster.run("status", check=False).stdout, "the member answers")
     faults.launch_node()

@@ -1,7 +1,6 @@
-"""`shard recover` with damaged tables, logs and change files."""
+"""`shard recover` with damaged pages, chunks, manifests and logs."""
 
 import random
-import re
 import secrets
 import time
 from collections.abc import Callable, Iterable
@@ -9,11 +8,23 @@ from pathlib import Path
 
 import pytest
 import redis
-from harness import Cluster, execute_pipeline, scan_list, wait_until
+from harness import Cluster, Node, execute_pipeline, scan_list, wait_until
 from known_issues import detect_known_issue, expect_known_issue
+from store_files import (
+    DATA_SUFFIXES,
+    find_data_files,
+    get_layout_path,
+    list_data_files,
+    list_manifests,
+    overwrite_bytes,
+    overwrite_content,
+    rewrite_properties,
+    wait_until_saved,
+)
 
 ClusterFactory = Callable[..., Cluster]
 EDGE_COUNT = 3000
+BLOCK_SIZE_BYTES = 4096
 
 
 def start_cluster(create_cluster: ClusterFactory, node_count: int, *arguments: str) -> Cluster:
@@ -37,11 +48,31 @@ def overwrite_value(paths: Iterable[Path], value: str) -> None:
     assert damaged_count > 0
 
 
-def list_data_tables(directory: Path) -> list[Path]:
-    """Omits the replicas' records, which repeat the properties of writes in progress."""
-    return [
-        path for path in directory.glob("*.sst") if not re.search(b"[xy]r", path.read_bytes()[:16])
+def start_damaged_nodes(cluster: Cluster) -> None:
+    """The nodes must have a short --scrub-interval-ms."""
+    cluster.start()
+    wait_until(
+        lambda: all("awaits a snapshot" in node.read_log() for node in cluster.nodes),
+        "every replica is damaged",
+    )
+
+
+def get_index_key_suffix(target: int) -> bytes:
+    """Returns the end of the key of an edge's index entry, which no page omits as a prefix."""
+    return (~target % 2**64).to_bytes(8, "big")[2:]
+
+
+def add_hub_edges(cluster: Cluster, source: int, targets: list[int]) -> None:
+    """Adds them in the order of their times. The nodes then save the oldest 50,000 in bases."""
+    assert len(targets) >= 100_000
+    commands = [
+        ("EDGE.ADD", "follow", source, target, "TIME", time_ms)
+        for time_ms, target in enumerate(targets, 1)
     ]
+    for start in range(0, len(commands), 5000):
+        execute_pipeline(cluster.connect(), commands[start : start + 5000])
+    for node in cluster.nodes:
+        wait_until_saved(node, get_index_key_suffix(targets[50_000]), ".base")
 
 
 def recover_shards(cluster: Cluster) -> int:
@@ -55,8 +86,9 @@ def get_key_shard(cluster: Cluster) -> int:
 
 
 @pytest.mark.parametrize("source_count", [300, 1])
+@pytest.mark.parametrize("suffix", DATA_SUFFIXES)
 def test_replicas_with_disjoint_damage_supply_every_edge(
-    create_cluster: ClusterFactory, source_count: int
+    create_cluster: ClusterFactory, source_count: int, suffix: str
 ) -> None:
     cluster = start_cluster(
         create_cluster, 3, "--checkpoint-interval-ms=500", "--scrub-interval-ms=1000"
@@ -68,10 +100,8 @@ def test_replicas_with_disjoint_damage_supply_every_edge(
     execute_pipeline(
         client, [("EDGE.ADD", "follow", *edge, "PROPS", value) for edge, value in edges.items()]
     )
-    wait_until(
-        lambda: all(node.connect().info()["cache_dirty_bytes"] == 0 for node in cluster.nodes),
-        "the checkpoints have started",
-    )
+    if suffix == ".base":
+        rewrite_properties(cluster.nodes[0], source=0)
     shards = execute_pipeline(client, [("EDGE.LOCATE", "follow", "OUT", edge[0]) for edge in edges])
     values = [
         value
@@ -80,13 +110,7 @@ def test_replicas_with_disjoint_damage_supply_every_edge(
     ]
     damaged_values = values[:: 1 if source_count > 1 else len(values) // 3]
     for node, value in zip(cluster.nodes, damaged_values, strict=False):
-        directory = node.data_directory / "store/engine"
-        wait_until(
-            lambda directory=directory, value=value: any(
-                value[:16].encode() in path.read_bytes() for path in list_data_tables(directory)
-            ),
-            "a table holds the value",
-        )
+        wait_until_saved(node, value.encode(), suffix)
     cluster.server_arguments.remove("--checkpoint-interval-ms=500")
     for node in cluster.nodes:
         node.restart()
@@ -101,12 +125,8 @@ def test_replicas_with_disjoint_damage_supply_every_edge(
     for node in cluster.nodes:
         node.kill()
     for node, value in zip(cluster.nodes, damaged_values, strict=False):
-        overwrite_value(list_data_tables(node.data_directory / "store/engine"), value)
-    cluster.start()
-    wait_until(
-        lambda: all("awaits a snapshot" in node.read_log() for node in cluster.nodes),
-        "every replica is damaged",
-    )
+        overwrite_content(find_data_files(node, value.encode()), value.encode())
+    start_damaged_nodes(cluster)
 
     assert recover_shards(cluster) == 0
     cluster.wait_until_healthy()
@@ -119,25 +139,22 @@ def test_replicas_with_disjoint_damage_supply_every_edge(
     cluster.run("verify")
 
 
-@expect_known_issue("replays that stop at three different writes supply no block", strict=False)
-def test_list_survives_if_each_replay_stops_at_another_block(
-    create_cluster: ClusterFactory,
-) -> None:
-    cluster = start_cluster(create_cluster, 3, "--checkpoint-interval-ms=500")
-    # Only the blocks of the OUT list and of its index hold these IDs.
-    targets = sorted(random.Random(1).sample(range(2**62), 30_000))
-    execute_pipeline(
-        cluster.connect(),
-        [
-            ("EDGE.ADD", "follow", 1, target, "TIME", time_ms)
-            for time_ms, target in enumerate(targets, 1)
-        ],
+def overwrite_link_page(path: Path, fraction: float) -> None:
+    """Damages the packed page at `fraction` of those in the base."""
+    content = path.read_bytes()
+    offsets = [
+        offset for offset in range(0, len(content), BLOCK_SIZE_BYTES) if content[offset] == 1
+    ]
+    overwrite_bytes(path, offsets[int(fraction * len(offsets))] + 100)
+
+
+def test_list_survives_if_each_replica_has_lost_other_pages(create_cluster: ClusterFactory) -> None:
+    cluster = start_cluster(
+        create_cluster, 3, "--scrub-interval-ms=1000", "--checkpoint-interval-ms=500"
     )
-    removed_targets = targets[5000::10_000]
-    wait_until(
-        lambda: all(node.connect().info()["cache_dirty_bytes"] == 0 for node in cluster.nodes),
-        "the checkpoints have started",
-    )
+    targets = sorted(random.Random(1).sample(range(2**62), 100_000))
+    add_hub_edges(cluster, 1, targets)
+    removed_targets = targets[5000:30_000:10_000]
     for node in cluster.nodes:
         node.stop()
     cluster.server_arguments[-1] = "--checkpoint-interval-ms=3600000"
@@ -148,16 +165,13 @@ def test_list_survives_if_each_replay_stops_at_another_block(
     cluster.run("verify")  # Every replica has the removals afterwards.
     for node in cluster.nodes:
         node.kill()
-    for node, target in zip(cluster.nodes, removed_targets, strict=True):
-        for path in list_data_tables(node.data_directory / "store/engine"):
-            path.write_bytes(path.read_bytes().replace(target.to_bytes(8, "little"), b"?" * 8))
-    cluster.start()
-    wait_until(
-        lambda: all("awaits a snapshot" in node.read_log() for node in cluster.nodes),
-        "every replica is damaged",
-    )
-    with detect_known_issue():
-        assert recover_shards(cluster) == 0
+    for index, (node, target) in enumerate(zip(cluster.nodes, removed_targets, strict=True)):
+        paths = find_data_files(node, get_index_key_suffix(target), [".base"])
+        overwrite_content(paths, get_index_key_suffix(target))
+        for path in paths:
+            overwrite_link_page(path, fraction=(2 * index + 1) / 6)
+    start_damaged_nodes(cluster)
+    assert recover_shards(cluster) == 0
     expected_targets = set(targets) - set(removed_targets)
     assert set(map(int, scan_list(cluster.connect(), "OUT", 1))) == expected_targets
     assert cluster.run_json("verify", "--repair", timeout_seconds=60)["findings"] == []
@@ -170,13 +184,11 @@ def test_log_of_damaged_replica_continues_a_lagging_one(create_cluster: ClusterF
     lagging_node.stop()
     value = secrets.token_urlsafe(600)
     damaged_node.connect().execute_command("KV.PUT", "key", value)
-    wait_until(
-        lambda: any(value[:16].encode() in path.read_bytes() for path in list_tables(cluster)),
-        "a table holds the value",
-    )
+    wait_until_saved(damaged_node, value.encode())
     damaged_node.stop()
     lost_node.kill()
-    overwrite_value(list_tables(cluster), value)
+    overwrite_files(find_data_files(damaged_node, value.encode()))
+    cluster.server_arguments.append("--scrub-interval-ms=1000")
     damaged_node.start()
     lagging_node.start()
     wait_until(lambda: "awaits a snapshot" in damaged_node.read_log(), "the replica is damaged")
@@ -225,7 +237,7 @@ def test_retired_log_supplies_the_writes_after_a_split(create_cluster: ClusterFa
 
 
 def add_edges_and_kill(cluster: Cluster, waits_for_checkpoints: bool = True) -> dict[int, str]:
-    """Leaves change files on the only node. Returns the properties of each source's edges."""
+    """Leaves delta files on the only node. Returns the properties of each source's edges."""
     client = cluster.connect()
     properties_by_source = {source: secrets.token_hex(500) for source in range(30)}
     for source, properties in properties_by_source.items():
@@ -235,15 +247,13 @@ def add_edges_and_kill(cluster: Cluster, waits_for_checkpoints: bool = True) -> 
         execute_pipeline(client, commands)
 
     def have_checkpoints_finished() -> bool:
-        checkpoint_count = client.info()["partial_checkpoints_total"]
+        checkpoint_count = client.info()["checkpoints_total"]
         time.sleep(1)
-        return (
-            client.info()["partial_checkpoints_total"] == checkpoint_count >= cluster.thread_count
-        )
+        return client.info()["checkpoints_total"] == checkpoint_count >= cluster.thread_count
 
-    # A start reads a change file only if a committed checkpoint refers to it.
+    # A start needs a delta file only if a committed manifest refers to it.
     if waits_for_checkpoints:
-        wait_until(have_checkpoints_finished, "the partial checkpoints have finished")
+        wait_until(have_checkpoints_finished, "the checkpoints have finished")
     cluster.nodes[0].kill()
     return properties_by_source
 
@@ -261,79 +271,116 @@ def overwrite_files(paths: Iterable[Path]) -> None:
     assert sum(path.write_bytes(b"?" * path.stat().st_size) for path in paths) > 0
 
 
+def check_edges_are_right_or_unavailable(node: Node, properties_by_source: dict[int, str]) -> int:
+    """Returns the number of sources that are available."""
+    pipeline = node.connect(decode_responses=True).pipeline(transaction=False)
+    for source in properties_by_source:
+        pipeline.execute_command("EDGE.DEGREE", "follow", "OUT", source)
+        pipeline.execute_command("EDGE.GET", "follow", source, 99)
+    replies = pipeline.execute(raise_on_error=False)
+    for degree, edge, properties in zip(
+        replies[::2], replies[1::2], properties_by_source.values(), strict=True
+    ):
+        assert degree == 100 or str(degree).startswith("UNAVAILABLE")
+        assert str(edge).startswith("UNAVAILABLE") or edge[1] == properties
+    return replies[::2].count(100)
+
+
 @pytest.mark.parametrize("waits_for_checkpoints", [False, True])
-def test_node_starts_from_the_copy_of_a_damaged_change_file(
+def test_one_damaged_block_in_each_delta_file_costs_no_edge(
     create_cluster: ClusterFactory, waits_for_checkpoints: bool
 ) -> None:
-    cluster = start_cluster(create_cluster, 1, "--checkpoint-log-mib=1")
+    cluster = start_cluster(create_cluster, 1, "--scrub-interval-ms=1000", "--checkpoint-log-mib=1")
     properties_by_source = add_edges_and_kill(cluster, waits_for_checkpoints)
     node = cluster.nodes[0]
-    overwrite_files(node.data_directory.glob("store/changes/[0-9]"))
+    for path in list_data_files(node, [".deltas"]):
+        if path.stat().st_size >= BLOCK_SIZE_BYTES:
+            overwrite_bytes(path, 0, BLOCK_SIZE_BYTES)
+    start_damaged_nodes(cluster)
+    assert "store is unusable" not in node.read_log()
+    time.sleep(3)  # The scrubber reads every other slice too.
+    assert recover_shards(cluster) == 0
+    assert not (node.data_directory / "superseded").exists()
+    check_edges(cluster, properties_by_source)
+
+
+@pytest.mark.parametrize("is_verified", [False, True])
+def test_destroyed_delta_files_cost_no_other_shard(
+    create_cluster: ClusterFactory, is_verified: bool
+) -> None:
+    cluster = start_cluster(create_cluster, 1, "--checkpoint-interval-ms=200")
+    node = cluster.nodes[0]
+    node.connect().execute_command("KV.PUT", "key", "value")
+    wait_until_saved(node, b"kkey")
+    node.stop()
+    earlier_paths = set(list_data_files(node))
+    cluster.server_arguments[-1:] = ["--checkpoint-log-mib=1", "--scrub-interval-ms=1000"]
+    node.start()
+    if is_verified:
+        cluster.run("verify")
+    add_edges_and_kill(cluster)
+    overwrite_files(set(list_data_files(node, [".deltas"])) - earlier_paths)
+    start_damaged_nodes(cluster)
+    assert recover_shards(cluster) == 1
+    assert node.connect().execute_command("KV.GET", "key") == b"value"
+
+
+@pytest.mark.parametrize("is_retired", [False, True])
+def test_destroyed_delta_files_cause_no_wrong_reply(
+    create_cluster: ClusterFactory, is_retired: bool
+) -> None:
+    cluster = start_cluster(create_cluster, 1, "--checkpoint-log-mib=1")
+    node = cluster.nodes[0]
+    properties_by_source = add_edges_and_kill(cluster)
+    overwrite_files(list_data_files(node, [".deltas"]))
+    if is_retired:
+        (node.data_directory / "store/invalid").write_text("damaged")
+    node.start()
+    if not is_retired:
+        wait_until(lambda: "awaits a snapshot" in node.read_log(), "a replica is damaged")
+    assert recover_shards(cluster) == 1
+    assert check_edges_are_right_or_unavailable(node, properties_by_source) < 30
+
+
+@pytest.mark.parametrize("copy_index", [0, 1])
+@pytest.mark.parametrize("waits_for_checkpoints", [False, True])
+def test_one_damaged_copy_of_each_manifest_costs_no_edge(
+    create_cluster: ClusterFactory, copy_index: int, waits_for_checkpoints: bool
+) -> None:
+    cluster = start_cluster(create_cluster, 1, "--checkpoint-log-mib=1")
+    node = cluster.nodes[0]
+    properties_by_source = add_edges_and_kill(cluster, waits_for_checkpoints)
+    for path in [*list_manifests(node), get_layout_path(node)]:
+        copy_size_bytes = path.stat().st_size // 2
+        overwrite_bytes(path, copy_index * copy_size_bytes, copy_size_bytes)
     node.start()
     assert "store is unusable" not in node.read_log()
     check_edges(cluster, properties_by_source)
 
 
-@pytest.mark.parametrize("is_verified", [False, True])
-def test_damaged_change_file_costs_no_other_shard(
-    create_cluster: ClusterFactory, is_verified: bool
-) -> None:
-    cluster = start_cluster(create_cluster, 1, "--checkpoint-interval-ms=200")
+def test_destroyed_layout_costs_no_edge(create_cluster: ClusterFactory) -> None:
+    cluster = start_cluster(create_cluster, 1, "--checkpoint-log-mib=1")
     node = cluster.nodes[0]
-    client = cluster.connect()
-    client.execute_command("KV.PUT", "key", "value")
-    # Without a full checkpoint, the key itself would be in a change file.
-    wait_until(
-        lambda: any(b"kkey" in path.read_bytes() for path in list_tables(cluster)),
-        "a table holds the key",
-    )
-    node.stop()
-    cluster.server_arguments[-1] = "--checkpoint-log-mib=1"
+    properties_by_source = add_edges_and_kill(cluster)
+    overwrite_files([get_layout_path(node)])
     node.start()
-    if is_verified:
-        cluster.run("verify")
-    add_edges_and_kill(cluster)
-    overwrite_files(node.data_directory.glob("store/changes/*"))
-    node.start()
-    assert "checksum mismatch" in node.read_log()
-    assert recover_shards(cluster) == 1
-    assert is_key_readable(cluster)
-    assert node.connect().execute_command("KV.GET", "key") == b"value"
+    assert "store is unusable" in node.read_log()
+    assert recover_shards(cluster) == 0
+    check_edges(cluster, properties_by_source)
 
 
-def test_destroyed_change_files_cause_no_wrong_reply(
+def test_destroyed_manifest_costs_only_the_shards_of_its_reactor(
     create_cluster: ClusterFactory,
 ) -> None:
     cluster = start_cluster(create_cluster, 1, "--checkpoint-log-mib=1")
     node = cluster.nodes[0]
-    node.connect().execute_command("KV.PUT", "key", "value")
-    add_edges_and_kill(cluster)
-    overwrite_files(node.data_directory.glob("store/changes/*"))
+    properties_by_source = add_edges_and_kill(cluster)
+    assert len(list_manifests(node)) > 1
+    overwrite_files(list_manifests(node)[-1:])
     node.start()
+    assert "store is unusable" in node.read_log()
     assert recover_shards(cluster) == 1
-    pipeline = node.connect().pipeline(transaction=False)
-    pipeline.execute_command("KV.GET", "key").execute_command("EDGE.DEGREE", "follow", "OUT", 0)
-    replies = pipeline.execute(raise_on_error=False)
-    for reply, expected in zip(replies, [b"value", 100], strict=True):
-        assert reply == expected or str(reply).startswith("UNAVAILABLE")
-
-
-def list_tables(cluster: Cluster) -> list[Path]:
-    return list(cluster.nodes[0].data_directory.glob("store/engine/*.sst"))
-
-
-@pytest.mark.parametrize("key_prefix", [b"xr", b"yr"], ids=["records", "copies"])
-@pytest.mark.parametrize("waits_for_checkpoints", [False, True])
-def test_damaged_replica_records_cost_no_edge(
-    create_cluster: ClusterFactory, key_prefix: bytes, waits_for_checkpoints: bool
-) -> None:
-    cluster = start_cluster(create_cluster, 1, "--checkpoint-log-mib=1")
-    properties_by_source = add_edges_and_kill(cluster, waits_for_checkpoints)
-    overwrite_files(path for path in list_tables(cluster) if key_prefix in path.read_bytes()[:16])
-    cluster.nodes[0].start()
-    assert ("store is unusable" in cluster.nodes[0].read_log()) == (key_prefix == b"xr")
-    assert recover_shards(cluster) == 0
-    check_edges(cluster, properties_by_source)
+    assert 0 < check_edges_are_right_or_unavailable(node, properties_by_source) < 30
 
 
 @expect_known_issue("nodes that reach no recovered node cannot learn of the recovery")

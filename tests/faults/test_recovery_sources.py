@@ -1,30 +1,29 @@
 """`shard recover` beside a lost list or a wiped node."""
 
 import random
-import time
 
 import pytest
 import redis
-from harness import execute_pipeline, run_hivegraph, wait_until
+from harness import execute_pipeline, run_hivegraph
+from store_files import find_data_files, overwrite_content
 from test_partial_recovery import (
     ClusterFactory,
-    list_tables,
+    add_hub_edges,
+    get_index_key_suffix,
     recover_shards,
     start_cluster,
+    start_damaged_nodes,
 )
 
 
 def test_overlapping_writes_keep_their_order_beside_a_lost_list(
     create_cluster: ClusterFactory,
 ) -> None:
-    cluster = start_cluster(create_cluster, 1, "--checkpoint-interval-ms=200")
+    cluster = start_cluster(create_cluster, 1, "--scrub-interval-ms=1000", "--checkpoint-interval-ms=200")
     [node] = cluster.nodes
-    client = node.connect()
     lost_source = 1
-    targets = random.Random(1).sample(range(2**62), 3000)
-    execute_pipeline(client, [("EDGE.ADD", "follow", lost_source, target) for target in targets])
-    wait_until(lambda: client.info()["cache_dirty_bytes"] == 0, "the checkpoints have started")
-    time.sleep(1)
+    targets = random.Random(1).sample(range(2**62), 100_000)
+    add_hub_edges(cluster, lost_source, targets)
     node.stop()
     cluster.server_arguments[-1] = "--checkpoint-interval-ms=3600000"
     node.start()
@@ -56,10 +55,9 @@ def test_overlapping_writes_keep_their_order_beside_a_lost_list(
     reads = [("EDGE.GET", "follow", *edge) for edge in edges]
     expected_edges = execute_pipeline(client, reads)
     node.kill()
-    for path in list_tables(cluster):
-        path.write_bytes(path.read_bytes().replace(removed_target.to_bytes(8, "little"), b"?" * 8))
-    node.start()
-    wait_until(lambda: "awaits a snapshot" in node.read_log(), "the replica is damaged", 20)
+    damaged_key = get_index_key_suffix(removed_target)
+    overwrite_content(find_data_files(node, damaged_key, [".base"]), damaged_key)
+    start_damaged_nodes(cluster)
     assert recover_shards(cluster) == 1
     client = node.connect()
     assert client.execute_command("EDGE.GET", "follow", *earlier_edge) == [5, b"earlier"]

@@ -4,7 +4,7 @@ from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
 
-from harness import Node, wait_until
+from harness import Node, execute_pipeline, wait_until
 
 SLICE_DIRECTORY = "store/slices"
 DATA_SUFFIXES = (".deltas", ".base")
@@ -57,16 +57,48 @@ def overwrite_content(paths: Iterable[Path], content: bytes) -> None:
         overwrite_bytes(path, offset, min(len(content), 16))
 
 
+def rewrite_values(node: Node) -> None:
+    """Overwrites one KV value until the replicas of its slice fold their deltas into a base."""
+    with node.connect() as client:
+        for _ in range(MAX_SLICE_DELTA_MIB + 1):
+            client.execute_command("KV.PUT", "padding", bytes(2**20))
+
+
+def rewrite_properties(node: Node, source: int) -> None:
+    """Does the same for the slice with the properties of `source`, with an edge that it removes."""
+    edge = ("follow", source, 2**63)
+    update_count = (MAX_SLICE_DELTA_MIB + 1) * 2**20 // 1000
+    commands = [("EDGE.ADD", *edge, "PROPS", f"{index:1000}") for index in range(update_count)]
+    with node.connect() as client:
+        for start in range(0, update_count, 200):
+            execute_pipeline(client, commands[start : start + 200])
+        client.execute_command("EDGE.REMOVE", *edge)
+
+
+def wait_until_saved(node: Node, content: bytes = b"", suffix: str = ".deltas") -> None:
+    """Waits until the node has saved all that it applied, and a file with `suffix` has `content`.
+
+    The node must have a short --checkpoint-interval-ms.
+    """
+
+    def is_saved() -> bool:
+        metrics = client.info()
+        is_settled = not (metrics["unsaved_delta_bytes"] or metrics["engine_busy"])
+        return is_settled and bool(find_data_files(node, content, [suffix]))
+
+    with node.connect() as client:
+        wait_until(is_saved, f"a {suffix} file holds {content[:32]!r}")
+
+
 def wait_until_stored(node: Node, content: bytes, suffix: str) -> Path:
     """Waits until exactly one file holds `content`, and the node has saved all that it applied.
 
     For the `suffix` ".base", `content` must be in a KV value. The function then overwrites another
     key until their slice is rewritten. The node must have a short --checkpoint-interval-ms.
     """
+    if suffix == ".base":
+        rewrite_values(node)
     with node.connect() as client:
-        if suffix == ".base":
-            for _ in range(MAX_SLICE_DELTA_MIB + 1):
-                client.execute_command("KV.PUT", "padding", bytes(2**20))
 
         def find_only_file() -> Path | None:
             metrics = client.info()

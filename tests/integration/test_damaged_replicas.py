@@ -1,30 +1,17 @@
-"""Damaged table blocks on real processes."""
+"""Damaged pages and chunks on real processes."""
 
 import secrets
 
 import pytest
 from harness import execute_pipeline, wait_until
-
-
-def flip_bit_in_tables(node, marker: str):
-    flipped_count = 0
-    for path in (node.data_directory / "store/engine").glob("*.sst"):
-        offset = path.read_bytes().find(marker.encode())
-        if offset < 0:
-            continue
-        with path.open("r+b") as table:
-            table.seek(offset)
-            table.write(bytes([ord(marker[0]) ^ 1]))
-        flipped_count += 1
-    assert flipped_count > 0
-
-
-def wait_for_checkpoints(cluster):
-    def has_saved_values(node):
-        metrics = node.connect().info()
-        return metrics["cache_dirty_bytes"] < 100_000 and metrics["engine_disk_bytes"] > 1_500_000
-
-    wait_until(lambda: all(map(has_saved_values, cluster.nodes)), "the tables hold the values")
+from store_files import (
+    DATA_SUFFIXES,
+    find_data_files,
+    overwrite_content,
+    rewrite_properties,
+    rewrite_values,
+    wait_until_saved,
+)
 
 
 def get_node_ids(cluster):
@@ -32,7 +19,8 @@ def get_node_ids(cluster):
 
 
 @pytest.mark.parametrize("reader", ["verify", "scrubber"])
-def test_damaged_blocks_on_two_nodes_cost_only_their_replicas(start_cluster, reader):
+@pytest.mark.parametrize("suffix", DATA_SUFFIXES)
+def test_damaged_blocks_on_two_nodes_cost_only_their_replicas(start_cluster, reader, suffix):
     scrub_arguments = ["--scrub-interval-ms=1000"] if reader == "scrubber" else []
     cluster = start_cluster(server_arguments=["--checkpoint-interval-ms=500", *scrub_arguments])
     values = [secrets.token_urlsafe(600) for _ in range(1000)]
@@ -43,11 +31,16 @@ def test_damaged_blocks_on_two_nodes_cost_only_their_replicas(start_cluster, rea
         for target, value in enumerate(values)
     ]
     execute_pipeline(cluster.connect(), commands)
-    wait_for_checkpoints(cluster)
+    contents = [values[500].encode(), values[500][::-1].encode()]
+    if suffix == ".base":
+        rewrite_values(cluster.nodes[0])
+        rewrite_properties(cluster.nodes[1], source=1)
+    for node, content in zip(cluster.nodes, contents, strict=False):
+        wait_until_saved(node, content, suffix)
     node_ids = get_node_ids(cluster)
 
-    flip_bit_in_tables(cluster.nodes[0], values[500][:16])
-    flip_bit_in_tables(cluster.nodes[1], values[500][::-1][:16])
+    for node, content in zip(cluster.nodes, contents, strict=False):
+        overwrite_content(find_data_files(node, content, [suffix]), content)
     if reader == "verify":
         cluster.run("verify", check=False)  # It reads every block of every replica.
 
