@@ -6,7 +6,7 @@ import hashlib
 from harness import execute_pipeline
 from store_files import list_data_files
 from test_memory import read_memory_mib
-from test_partial_recovery import ClusterFactory, overwrite_files, recover_shards, start_cluster
+from test_partial_recovery import ClusterFactory, overwrite_files, recover_shards
 
 MEMORY_MIB = 128
 VALUE_SIZE_BYTES = 2**14
@@ -19,14 +19,18 @@ def create_value(index: int) -> bytes:
 
 
 def test_replay_of_a_long_log_stays_within_the_memory_limit(create_cluster: ClusterFactory) -> None:
-    cluster = start_cluster(create_cluster, 3, f"--memory-mib={MEMORY_MIB}")
+    cluster = create_cluster(3, memory_mib=MEMORY_MIB, server_arguments=["--balancing=false"])
+    cluster.start()
+    cluster.initialize()
     damaged_node, lagging_node, lost_node = cluster.nodes
     cluster.wait_until_healthy()
     lagging_node.stop()
     client = damaged_node.connect()
     batches = [range(start, start + BATCH_SIZE) for start in range(0, KEY_COUNT, BATCH_SIZE)]
     for batch in batches:
-        execute_pipeline(client, [("KV.PUT", f"{index:06}", create_value(index)) for index in batch])
+        execute_pipeline(
+            client, [("KV.PUT", f"{index:06}", create_value(index)) for index in batch]
+        )
     cluster.run("verify", check=False)  # Both running replicas have every write afterwards.
     lost_node.kill()
     overwrite_files(list_data_files(damaged_node))

@@ -19,7 +19,9 @@ from test_partial_recovery import (
 def test_overlapping_writes_keep_their_order_beside_a_lost_list(
     create_cluster: ClusterFactory,
 ) -> None:
-    cluster = start_cluster(create_cluster, 1, "--scrub-interval-ms=1000", "--checkpoint-interval-ms=200")
+    cluster = start_cluster(
+        create_cluster, 1, "--scrub-interval-ms=1000", "--checkpoint-interval-ms=200"
+    )
     [node] = cluster.nodes
     lost_source = 1
     targets = random.Random(1).sample(range(2**62), 100_000)
@@ -65,19 +67,21 @@ def test_overlapping_writes_keep_their_order_beside_a_lost_list(
     with pytest.raises(redis.ResponseError, match="verify --repair"):
         client.execute_command("EDGE.REMOVE", "follow", *earlier_edge)
 
-    # The reverse links have the times of the later writes, and the saved log their properties.
+    # The reverse links have the times of the later writes, and the saved replica their properties.
     [directory] = node.data_directory.glob("superseded/shard-*")
-    rows = (
+    rows = [
         line.split("\t")
         for line in run_hivegraph("print-superseded", directory).stdout.splitlines()
-    )
-    logged_properties = {(int(row[3]), row[5].encode()) for row in rows if row[0] == "add"}
+    ]
+    saved_properties = {(int(row[3]), row[5].encode()) for row in rows if row[0] == "properties"}
+    saved_targets = {int(row[3]) for row in rows if row[0] == "out" and int(row[2]) == lost_source}
+    assert saved_targets == set(targets) - {removed_target}
     for (_, target), expected in zip(edges, expected_edges, strict=True):
         page = client.execute_command("EDGE.PAGE", "follow", "IN", target, "WITHTIMES", "ALLLINKS")
         times = [time_ms for neighbor, time_ms in page[1] if int(neighbor) == source]
         assert times == (expected[:1] if expected else [])
         if expected:
-            assert (target, expected[1]) in logged_properties
+            assert (target, expected[1]) in saved_properties
 
 
 def test_recovery_skips_a_wiped_first_address(create_cluster: ClusterFactory) -> None:

@@ -16,7 +16,8 @@ using testing::ElementsAre;
 struct RowPrinter final : slices::RowSink {
   bool add_row(std::string_view key, std::string_view /*value*/) override {
     const Section section = Section::from_key(key);
-    lines.push_back(fmt::format("{} {}->{}", section.get_kind() == SectionKind::Index ? "index" : "out",
+    lines.push_back(fmt::format("{} {}->{}",
+                                section.get_kind() == SectionKind::Index ? "index" : "out",
                                 invert_vertex_hash(section.get_vertex_hash()),
                                 load_suffix(&key[section_key_size_bytes]).neighbor));
     return true;
@@ -66,7 +67,8 @@ class DetachedReplayTest : public testing::Test {
       for (const kv::ExtractedPart& part : parts.value()) {
         EXPECT_EQ(part.state.source_position, entries_.back().position);
         RowPrinter printer;
-        EXPECT_TRUE(slices::scan_intact_rows(*directory_, part.rows.slices[storage::RowFamily::Packed],
+        EXPECT_TRUE(slices::scan_intact_rows(*directory_,
+                                             part.rows.slices[storage::RowFamily::Packed],
                                              part.rows.range, printer)
                         .ok());
         if (!printer.lines.empty()) rows.push_back(printer.lines);
@@ -102,9 +104,9 @@ TEST_F(DetachedReplayTest, BoundInsideAShortListGivesItAnIndex) {
   append_add(1, 2);
   append_add(1, 3);
   const std::string key(get_section(1).get_position_key({2, VertexId{2}}).view());
-  EXPECT_THAT(extract_rows({{shard_range_.start, key}, {key, shard_range_.end}}),
-              ElementsAre(ElementsAre("index 1->3", "index 1->2", "out 1->3"),
-                          ElementsAre("out 1->2")));
+  EXPECT_THAT(
+      extract_rows({{shard_range_.start, key}, {key, shard_range_.end}}),
+      ElementsAre(ElementsAre("index 1->3", "index 1->2", "out 1->3"), ElementsAre("out 1->2")));
   EXPECT_FALSE(is_lossy_);
 }
 
