@@ -37,6 +37,11 @@ absl::Status visit_changes(
 // A selection of changes, in their order.
 class ChangeSet {
  public:
+  // Of one change during a scan, with the slack of growing buffers.
+  static size_t estimate_memory_bytes(std::string_view key, std::string_view splice) {
+    return 3 * (key.size() + splice.size() + sizeof(Change)) / 2;
+  }
+
   void add_change(std::string_view key, std::string_view splice);
 
   // Like EngineReader::scan_values(), with these changes applied.

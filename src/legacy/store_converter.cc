@@ -159,7 +159,7 @@ class StoreConverter {
     std::ranges::sort(jobs, {}, [](const ShardJob& job) { return job.range.start; });
     shard_count_ = progress_.shards.size() + jobs.size();
     RETURN_IF_ERROR(assign_changes(jobs, [](ShardJob& job, auto key, auto splice) {
-      job.change_size_bytes += 2 * (key.size() + splice.size());
+      job.change_size_bytes += ChangeSet::estimate_memory_bytes(key, splice);
     }));
     for (std::span remaining(jobs); !remaining.empty();) {
       size_t count = 1;
