@@ -217,19 +217,6 @@ TEST_F(GraphCommandsTest, CommandThatACheckpointDividedGivesAllEdgesOneVersion) 
   }
 }
 
-TEST_F(GraphCommandsTest, StateOfVersion6CanHavePropertiesOfAnyType) {
-  struct StoredState {
-    uint64_t last_version = 0;
-  };
-  ASSERT_TRUE(add_edge(edge, time_ms, "value").value());
-  simulation.run_for(200ms);
-  replace_leader(get_shard(), encode(StoredState{}));
-  EXPECT_EQ(get_edge(edge).value().second, "value");
-  EXPECT_TRUE(remove_edge(edge).value());
-  simulation.run_for(200ms);
-  EXPECT_EQ(count_rows(), 0);
-}
-
 TEST_F(GraphCommandsTest, LoggedRepairStillHonorsALoggedRemoval) {
   ASSERT_TRUE(add_edge(edge, time_ms).value());
   simulation.run_for(1s);

@@ -5,9 +5,11 @@
 #include <deque>
 
 #include "base/codec.h"
+#include "base/logging.h"
 #include "base/varint.h"
 #include "legacy/engine_reader.h"
 #include "legacy/patch.h"
+#include "storage/key_ranges.h"
 #include "storage/repeated_read.h"
 
 namespace hivegraph::legacy {
@@ -158,18 +160,37 @@ class PageReader final : public EngineReader {
   uint64_t get_commit_count() const override { return manifest_.commit_count; }
   uint64_t get_size_bytes() const override { return size_bytes_; }
 
+  // A damaged page costs its slice.
+  absl::StatusOr<std::vector<KeyRange>> find_damage(const ThreadPool& threads) override {
+    std::vector<KeyRange> ranges(manifest_.slices.size());
+    RETURN_IF_ERROR(threads.run_jobs(ranges.size(), [&](size_t index) {
+      absl::Status status = scan_slice(manifest_.slices[index], get_slice_range(index),
+                                       [](auto /*key*/, auto /*value*/) { return absl::OkStatus(); });
+      if (!absl::IsDataLoss(status)) return status;
+      log_error("a slice of the page engine is damaged: {}", std::string(status.message()));
+      ranges[index] = get_slice_range(index);
+      return absl::OkStatus();
+    }));
+    std::erase(ranges, KeyRange());
+    return ranges;
+  }
+
   absl::Status scan_values(const KeyRange& range, ValueVisitor visit) const override {
-    const std::vector<SliceRecord>& slices = manifest_.slices;
-    for (size_t index = 0; index < slices.size(); ++index) {
-      const std::string& start = std::max(range.start, slices[index].start_key);
-      const std::string& end =
-          index + 1 < slices.size() ? std::min(range.end, slices[index + 1].start_key) : range.end;
-      if (start < end) RETURN_IF_ERROR(scan_slice(slices[index], {start, end}, visit));
+    for (size_t index = 0; index < manifest_.slices.size(); ++index) {
+      for (const KeyRange& part : storage::intersect_ranges({get_slice_range(index)}, {range})) {
+        RETURN_IF_ERROR(scan_slice(manifest_.slices[index], part, visit));
+      }
     }
     return absl::OkStatus();
   }
 
  private:
+  KeyRange get_slice_range(size_t index) const {
+    const std::vector<SliceRecord>& slices = manifest_.slices;
+    return {slices[index].start_key,
+            index + 1 < slices.size() ? slices[index + 1].start_key : "\xff"};
+  }
+
   absl::Status scan_slice(const SliceRecord& slice, const KeyRange& range,
                           ValueVisitor visit) const {
     std::deque<RunCursor> cursors;

@@ -68,7 +68,6 @@ TEST_F(RowConverterTest, KeepsLinksAndPropertiesButNoTombstoneOrAddRecord) {
 
   const ConvertedRows converted = convert_shard().value();
   EXPECT_EQ(read_rows(converted), expected_rows_);
-  EXPECT_FALSE(converted.property_types.includes_all);
   EXPECT_THAT(converted.property_types.types, ElementsAre(edge.type));
 }
 

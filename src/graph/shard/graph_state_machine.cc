@@ -16,7 +16,7 @@ struct SavedState {
   SealSet seals;
   LossSet loss_set;
   TypeClaims type_claims;
-  PropertyTypes property_types{.includes_all = true};  // Store versions 1 to 6 lack this field.
+  PropertyTypes property_types;
   std::string changes;
 };
 

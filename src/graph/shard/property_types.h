@@ -11,14 +11,15 @@ namespace hivegraph::graph {
 //
 // This is replicated state and not an observation, because an update of the properties creates no
 // intent, so it can apply between the observation of a removal and that removal.
+//
+// The conversion of an old store takes the types from each replica's rows. Replicas can therefore
+// differ in the types of which they hold no properties, and that must not affect their rows.
 struct PropertyTypes {
-  bool includes_all = false;  // Store versions 1 to 6 did not record the types.
   absl::btree_set<EdgeType> types;
 
-  bool contains(EdgeType type) const { return includes_all || types.contains(type); }
+  bool contains(EdgeType type) const { return types.contains(type); }
 
   void add_types(const PropertyTypes& other) {
-    includes_all |= other.includes_all;
     types.insert(other.types.begin(), other.types.end());
   }
 };
