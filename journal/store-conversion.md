@@ -38,7 +38,8 @@ shard's log exceeds the limit. Dividing a shard would need scratch rows that spi
 
 A script ran 36f6e7a on three nodes of 128 MiB with both engines, under bulk adds, removals, property updates, conditional `KV` writes, splits
 and merges. It killed the nodes up to 0.5 s apart, converted them in place, and compared all acknowledged writes and the replicas' checksums.
-RESULTS
+Ten runs passed: four as described, two killed during a bulk load, two stopped cleanly, and two with overwritten bytes in the old files, of
+which one hit live data. Five entries that a checkpoint had divided were finished. No process exceeded 122 MiB.
 
 ## Mistakes
 

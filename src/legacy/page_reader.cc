@@ -164,8 +164,9 @@ class PageReader final : public EngineReader {
   absl::StatusOr<std::vector<KeyRange>> find_damage(const ThreadPool& threads) override {
     std::vector<KeyRange> ranges(manifest_.slices.size());
     RETURN_IF_ERROR(threads.run_jobs(ranges.size(), [&](size_t index) {
-      absl::Status status = scan_slice(manifest_.slices[index], get_slice_range(index),
-                                       [](auto /*key*/, auto /*value*/) { return absl::OkStatus(); });
+      absl::Status status =
+          scan_slice(manifest_.slices[index], get_slice_range(index),
+                     [](auto /*key*/, auto /*value*/) { return absl::OkStatus(); });
       if (!absl::IsDataLoss(status)) return status;
       log_error("a slice of the page engine is damaged: {}", std::string(status.message()));
       ranges[index] = get_slice_range(index);

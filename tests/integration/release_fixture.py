@@ -16,6 +16,7 @@ from contextlib import closing
 from dataclasses import dataclass
 from pathlib import Path
 
+import redis
 from edge_files import HUB_ID, generate_edges, import_edges
 from harness import Cluster, execute_pipeline, run_hivegraph, scan_list, wait_until
 
@@ -108,6 +109,18 @@ def wait_until_checkpoints_stop(client):
     return checkpoint_count
 
 
+def write_base_files(client: redis.Redis) -> None:
+    """Repeats writes that leave no trace until a slice of links and one of keys are rewritten."""
+    edge_writes = [
+        (name, "follow", 3, target) for name in ("EDGE.ADD", "EDGE.REMOVE") for target in range(200)
+    ]
+    key_writes = [("KV.PUT", "padding", bytes(100_000)), ("KV.DELETE", "padding")]
+    for commands in (edge_writes, key_writes):
+        size_bytes = client.info()["base_bytes"]
+        while client.info()["base_bytes"] == size_bytes:
+            execute_pipeline(client, commands)
+
+
 def write_deltas_and_log(client, contents):
     wait_until_checkpoints_stop(client)
     change_contents(client, contents, seed=3)
@@ -135,12 +148,14 @@ def create_cursors(client):
 
 
 def write_members(cluster):
+    cluster.memory_mib = 128  # Slices are then rewritten early.
     cluster.start()
     cluster.initialize(replica_count=1)
     contents = load_initial_contents(cluster)
     cluster.run("backup", cluster.directory / "backup", "--connections", 1)
     expected = {"backup": contents.to_json()}
     client = cluster.connect()
+    write_base_files(client)
     write_deltas_and_log(client, contents)
     expected |= {"store": contents.to_json(), "cursors": create_cursors(client)}
     cluster.nodes[0].kill()
