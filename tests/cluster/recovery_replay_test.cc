@@ -187,6 +187,7 @@ TEST_F(RecoveryTest, LaggingRetiredStoreSuppliesMegabytesOfLostRows) {
   simulation_.run_for(2s);
   for (const size_t index : {0, 2}) crash_node(index);
   damage_rows(2, {"k\x08", "k\x10"});
+  damage_rows(1, {"k\x14", "k\x18"});
   invalidate_store(1);
   for (const size_t index : {1, 2}) start_node(index);
   ASSERT_GT(recover_shards(2), 0);

@@ -2,7 +2,6 @@
 
 import hashlib
 
-
 from harness import execute_pipeline
 from store_files import list_data_files
 from test_memory import read_memory_mib
