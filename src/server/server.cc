@@ -30,7 +30,7 @@ constexpr std::pair<DrainPhase, Duration> drain_schedule[] = {
     {DrainPhase::AfterReply, 250ms}, {DrainPhase::Idle, 750ms}, {DrainPhase::All, 5s}};
 constexpr Duration drain_poll_interval = 2ms;
 // A restarted reactor replays its log before it takes part in Raft.
-constexpr size_t max_replay_bytes_per_reactor = 28 * mebibyte;
+constexpr size_t max_replay_bytes_per_reactor = 64 * mebibyte;
 
 graph::GraphOptions make_graph_options(const ServerOptions& options, const MemoryBudget& budget) {
   graph::GraphOptions graph = options.graph;

@@ -19,6 +19,7 @@ constexpr Duration generation_duration(1 << 28);  // 268 ms.
 // Fewer outcomes take less memory as slots.
 constexpr size_t min_batch_edge_count = 6;
 constexpr size_t split_copy_limit_bytes = 8 * mebibyte;
+constexpr uint32_t position_mask = (1 << 26) - 1;  // Of an IndexEntry.
 
 ClusterTime get_generation_end(ClusterTime expiry) {
   constexpr Duration::rep mask = generation_duration.count() - 1;
@@ -45,29 +46,34 @@ OutcomeKey get_fence_key(const CommitHeader& header, const EdgeRecord& record) {
   return {header.expiry, header.version, hash_link(header.type, SectionKind::Reverse, record)};
 }
 
-size_t OutcomeTable::get_home_index(Slots slots, const Slot& slot) {
-  return mix_bits(slot.sequence ^ slot.scope) & (slots.size() - 1);
-}
+uint64_t OutcomeTable::hash_slot(const Slot& slot) { return mix_bits(slot.sequence ^ slot.scope); }
 
 OutcomeTable::Slot OutcomeTable::make_slot(const OutcomeKey& key, Outcome outcome) {
   return {key.sequence, key.scope, static_cast<uint64_t>(outcome)};
 }
 
-// Returns the slot with the same key as `slot`, or the empty slot for that key.
-OutcomeTable::Slot& OutcomeTable::find_slot(Slots slots, const Slot& slot) {
-  size_t index = get_home_index(slots, slot);
-  while (slots[index].outcome != 0 &&
-         (slots[index].sequence != slot.sequence || slots[index].scope != slot.scope)) {
-    index = (index + 1) & (slots.size() - 1);
+// Returns the entry of the slot with the same key as `slot`, or the empty entry for that key.
+OutcomeTable::IndexEntry& OutcomeTable::find_entry(const Generation& generation, const Slot& slot) {
+  const uint64_t hash = hash_slot(slot);
+  for (size_t index = hash;; ++index) {
+    IndexEntry& entry = generation.index[index & (generation.index.size() - 1)];
+    if (entry == 0) return entry;
+    if ((entry ^ (hash >> 32)) > position_mask) continue;
+    const Slot& candidate = generation.slots[(entry & position_mask) - 1];
+    if (candidate.sequence == slot.sequence && candidate.scope == slot.scope) return entry;
   }
-  return slots[index];
 }
 
 void OutcomeTable::insert_slot(Generation& generation, const Slot& slot) {
   static_assert(Outcome::Aborted > Outcome::Applied);
-  Slot& destination = find_slot(generation.slots, slot);
-  if (destination.outcome == 0) ++generation.outcome_count;
-  if (slot.outcome > destination.outcome) destination = slot;
+  IndexEntry& entry = find_entry(generation, slot);
+  if (entry == 0) {
+    generation.slots[generation.outcome_count++] = slot;
+    entry = ((hash_slot(slot) >> 32) & ~position_mask) | generation.outcome_count;
+  } else if (Slot& old = generation.slots[(entry & position_mask) - 1];
+             slot.outcome > old.outcome) {
+    old = slot;
+  }
 }
 
 const OutcomeTable::Generation* OutcomeTable::find_generation(ClusterTime end) const {
@@ -119,42 +125,51 @@ void OutcomeTable::remove_oldest_generation() {
   }
 }
 
+// The index gets a load factor of at most 2/3.
 void OutcomeTable::allocate_slots(Generation& generation, size_t slot_count) {
-  auto owner = std::make_shared<Slot[]>(slot_count);
-  const Slots slots(owner.get(), slot_count);
-  for (const Slot& slot : generation.slots) {
-    if (slot.outcome != 0) find_slot(slots, slot) = slot;
+  HIVEGRAPH_CHECK(slot_count < position_mask, "a generation cannot hold {} outcomes", slot_count);
+  constexpr size_t entries_per_slot = sizeof(Slot) / sizeof(IndexEntry);
+  const size_t entry_count = std::bit_ceil(std::max((slot_count * 3 / 2) + 1, entries_per_slot));
+  const size_t size_bytes = (slot_count * sizeof(Slot)) + (entry_count * sizeof(IndexEntry));
+  auto owner = std::make_shared_for_overwrite<Slot[]>(size_bytes / sizeof(Slot));
+  Generation result{generation.end,
+                    {owner.get(), slot_count},
+                    {new (owner.get() + slot_count) IndexEntry[entry_count](), entry_count}};
+  for (const Slot& slot : generation.slots.first(generation.outcome_count)) {
+    insert_slot(result, slot);
   }
-  memory_->add_bytes(generation.end, slots.size_bytes());
-  std::shared_ptr<void> charge(nullptr, [memory = memory_, end = generation.end, slots](void*) {
-    memory->remove_bytes(end, slots.size_bytes());
-  });
-  generation = {generation.end,           slots,
-                generation.outcome_count, /*is_shared=*/false,
-                std::move(owner),         std::move(charge)};
+  memory_->add_bytes(generation.end, size_bytes);
+  result.owner = std::move(owner);
+  result.memory_charge = {nullptr, [memory = memory_, end = generation.end, size_bytes](void*) {
+                            memory->remove_bytes(end, size_bytes);
+                          }};
+  generation = std::move(result);
 }
 
-// Makes the slots writable, with a load factor of at most 3/4 after `added_count` insertions.
+// Makes the slots writable, with room for `added_count` insertions.
 void OutcomeTable::reserve_slots(Generation& generation, size_t added_count) {
-  const size_t min_slot_count = (generation.outcome_count + added_count) * 4 / 3 + 1;
-  if (generation.is_shared || generation.slots.size() < min_slot_count) {
-    allocate_slots(generation, std::bit_ceil(min_slot_count));
+  const size_t min_slot_count = generation.outcome_count + added_count;
+  if (generation.slots.size() < min_slot_count) {
+    allocate_slots(generation, std::max(min_slot_count, generation.slots.size() * 3 / 2));
+  } else if (generation.is_shared) {
+    allocate_slots(generation, generation.slots.size());
   }
 }
 
 void OutcomeTable::prefetch_outcome(const OutcomeKey& key) const {
   const Generation* generation = find_generation(get_generation_end(key.expiry));
-  const Slots slots = generation != nullptr ? generation->slots : Slots();
-  if (slots.empty()) return;
-  __builtin_prefetch(slots.data() + get_home_index(slots, make_slot(key, Outcome::Pending)));
+  if (generation == nullptr || generation->slots.empty()) return;
+  const uint64_t hash = hash_slot(make_slot(key, Outcome::Pending));
+  __builtin_prefetch(&generation->index[hash & (generation->index.size() - 1)]);
+  __builtin_prefetch(generation->slots.data() + generation->outcome_count);
 }
 
 std::optional<Outcome> OutcomeTable::find_outcome(const OutcomeKey& key) const {
   const Generation* generation = find_generation(get_generation_end(key.expiry));
   if (generation == nullptr || generation->slots.empty()) return std::nullopt;
-  const Slot& slot = find_slot(generation->slots, make_slot(key, Outcome::Pending));
-  if (slot.outcome == 0) return std::nullopt;
-  return static_cast<Outcome>(slot.outcome);
+  const IndexEntry entry = find_entry(*generation, make_slot(key, Outcome::Pending));
+  if (entry == 0) return std::nullopt;
+  return static_cast<Outcome>(generation->slots[(entry & position_mask) - 1].outcome);
 }
 
 void OutcomeTable::record_outcome(const OutcomeKey& key, Outcome outcome) {
@@ -164,7 +179,7 @@ void OutcomeTable::record_outcome(const OutcomeKey& key, Outcome outcome) {
   if (generation == nullptr || generation->slots.empty()) {
     // At a steady write rate, this size needs no rehashing.
     if (const Generation* previous = find_generation(end - generation_duration)) {
-      added_count = std::max(added_count, previous->outcome_count);
+      added_count = (previous->outcome_count * 5 / 4) + 4;
     }
     generation = &create_generation(end);
   }
@@ -208,8 +223,8 @@ void OutcomeTable::add_outcomes(OutcomeTable& other) {
     }
     if (source->outcome_count == 0) continue;
     reserve_slots(*generation, source->outcome_count);
-    for (const Slot& slot : source->slots) {
-      if (slot.outcome != 0) insert_slot(*generation, slot);
+    for (const Slot& slot : source->slots.first(source->outcome_count)) {
+      insert_slot(*generation, slot);
     }
   }
   for (const auto& [id, batch] : other.batches_) {
@@ -232,7 +247,7 @@ void OutcomeTable::copy_for_split(OutcomeTable& right) {
   // Splits that ignore the limit must not defer the others indefinitely.
   if (has_reached_copy_limit()) return;
   for (const Generation* generation : list_generations()) {
-    split_copies_->size_bytes += generation->slots.size_bytes();
+    split_copies_->size_bytes += generation->slots.size_bytes() + generation->index.size_bytes();
     split_copies_->expiry = std::max(split_copies_->expiry, generation->end);
   }
   for (const auto& [id, batch] : batches_) split_copies_->size_bytes += batch->get_bytes().size();
@@ -240,7 +255,7 @@ void OutcomeTable::copy_for_split(OutcomeTable& right) {
 
 void OutcomeTable::save_to(absl::Cord& output) {
   for (Generation* generation : list_generations()) {
-    const Slots slots = generation->slots;
+    const Slots slots = generation->slots.first(generation->outcome_count);
     if (slots.empty()) continue;
     generation->is_shared = true;
     output.Append(std::string(
@@ -265,9 +280,13 @@ void OutcomeTable::load_from(ByteReader& input) {
     if (header.slot_count == 0) break;
     const std::string_view bytes = input.read_bytes(header.slot_count * sizeof(Slot));
     Generation& generation = create_generation(header.end);
-    allocate_slots(generation, bytes.size() / sizeof(Slot));
-    store_bytes(reinterpret_cast<char*>(generation.slots.data()), bytes);
-    generation.outcome_count = header.outcome_count;
+    reserve_slots(generation, header.outcome_count);
+    for (ByteReader slots(bytes); !slots.empty();) {
+      const auto slot = slots.read_value<Slot>();
+      if (slot.outcome == 0) continue;
+      reserve_slots(generation, 1);
+      insert_slot(generation, slot);
+    }
   }
   while (!input.empty()) {
     const auto id = input.read_value<OutcomeBatch::Id>();

@@ -28,9 +28,9 @@ OutcomeKey get_fence_key(const CommitHeader& header, const EdgeRecord& record);
 
 // The outcomes of the requests that a shard has applied, kept at least until they expire.
 //
-// Outcomes with nearly the same expiry form a generation, which is one open-addressing table. A
-// lookup therefore touches one small table, expiry frees whole tables, and a checkpoint or a split
-// shares them instead of copying.
+// Outcomes with nearly the same expiry form a generation: an array of slots with an open-addressing
+// index. A lookup therefore touches one small index, expiry frees whole arrays, and a checkpoint or
+// a split shares them instead of copying. A checkpoint saves only the slots that are in use.
 //
 // A command with many edges appends its outcomes to an OutcomeBatch instead. They enter the
 // generation's table only if a command arrives that can repeat one of them, which is rare.
@@ -80,13 +80,16 @@ class OutcomeTable {
   struct Slot {
     uint64_t sequence;
     uint64_t scope : 62;
-    uint64_t outcome : 2;  // Zero in an empty slot.
+    uint64_t outcome : 2;  // Zero in an empty slot, which only store versions 1 to 6 saved.
   };
-  using Slots = std::span<Slot>;  // The size is a power of two.
+  using Slots = std::span<Slot>;
+  // Zero if it is empty. Otherwise one more than a slot's position, and bits of its hash.
+  using IndexEntry = uint32_t;
 
   struct Generation {
-    ClusterTime end;  // The time at which all of its outcomes have expired.
-    Slots slots;
+    ClusterTime end;              // The time at which all of its outcomes have expired.
+    Slots slots;                  // The first `outcome_count` are in use.
+    std::span<IndexEntry> index;  // It follows `slots` in memory. The size is a power of two.
     size_t outcome_count = 0;
     bool is_shared = false;  // `slots` must be copied before a write.
     std::shared_ptr<Slot[]> owner;
@@ -100,8 +103,8 @@ class OutcomeTable {
   };
 
   static Slot make_slot(const OutcomeKey& key, Outcome outcome);
-  static size_t get_home_index(Slots slots, const Slot& slot);
-  static Slot& find_slot(Slots slots, const Slot& slot);
+  static uint64_t hash_slot(const Slot& slot);
+  static IndexEntry& find_entry(const Generation& generation, const Slot& slot);
   static void insert_slot(Generation& generation, const Slot& slot);
 
   const Generation* find_generation(ClusterTime end) const;

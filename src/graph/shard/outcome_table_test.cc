@@ -53,6 +53,31 @@ TEST(OutcomeTableTest, SplitsShareCopyLimitUntilCopiedOutcomesExpire) {
   EXPECT_TRUE(third.has_reached_copy_limit());
 }
 
+TEST(OutcomeTableTest, SavedStateHasOnlyUsedSlotsAndIgnoresLaterChanges) {
+  constexpr uint64_t outcome_count = 1000;
+  const auto memory = std::make_shared<OutcomeMemory>();
+  const auto make_key = [](uint64_t index) { return OutcomeKey{ClusterTime(1s), index, 7}; };
+  OutcomeTable table(memory);
+  for (uint64_t index = 0; index < outcome_count; ++index) {
+    table.record_outcome(make_key(index), Outcome::Applied);
+  }
+  absl::Cord state;
+  table.save_to(state);
+  EXPECT_LT(state.size(), 17 * outcome_count);
+  table.record_outcome(make_key(0), Outcome::Aborted);
+  table.record_outcome(make_key(outcome_count), Outcome::Applied);
+  EXPECT_EQ(table.find_outcome(make_key(0)), Outcome::Aborted);
+
+  const std::string bytes(state);
+  ByteReader input(bytes);
+  OutcomeTable loaded(memory);
+  loaded.load_from(input);
+  for (uint64_t index = 0; index < outcome_count; ++index) {
+    ASSERT_EQ(loaded.find_outcome(make_key(index)), Outcome::Applied) << "index=" << index;
+  }
+  EXPECT_EQ(loaded.find_outcome(make_key(outcome_count)), std::nullopt);
+}
+
 class OutcomeBatchTest : public testing::TestWithParam<WriteStep> {
  protected:
   static constexpr uint32_t edge_count = 1000;
