@@ -4,6 +4,7 @@
 
 #include "base/logging.h"
 #include "kv/replica/log_record_format.h"
+#include "legacy/batches.h"
 #include "legacy/log_translator.h"
 #include "legacy/row_converter.h"
 #include "storage/log/recovery.h"
@@ -223,14 +224,8 @@ absl::StatusOr<bool> LogConverter::write_log(const LogConversionContext& context
   const std::vector<ShardGroup> groups = list_groups();
   // Each pass over the log keeps the entries of as many groups as fit. A translation takes about
   // three times the memory of its entries.
-  for (std::span remaining(groups); !remaining.empty();) {
-    size_t count = 1;
-    for (size_t size_bytes = remaining[0].size_bytes; count < remaining.size(); ++count) {
-      size_bytes += remaining[count].size_bytes;
-      if (size_bytes > context.memory_bytes / 8) break;
-    }
-    const std::span batch = remaining.first(count);
-    remaining = remaining.subspan(count);
+  for (const std::span batch :
+       divide_into_batches(std::span(groups), &ShardGroup::size_bytes, context.memory_bytes / 8)) {
     RETURN_IF_ERROR(read_entries(batch));
     ASSIGN_OR_RETURN(const bool is_whole, translate_groups(batch, context, obsolete_changes));
     are_logs_whole &= is_whole;
@@ -241,7 +236,7 @@ absl::StatusOr<bool> LogConverter::write_log(const LogConversionContext& context
         RETURN_IF_ERROR(writer.move_entries(stored->second.record));
       }
     }
-    log_info("translated the logs of {} of {} groups of shards", groups.size() - remaining.size(),
+    log_info("translated the logs of {} of {} groups of shards", &batch.back() - groups.data() + 1,
              groups.size());
   }
   RETURN_IF_ERROR(writer.finish_log());

@@ -7,6 +7,7 @@
 #include "cluster/data_directory.h"
 #include "cluster/metadata.h"
 #include "cluster/record_file.h"
+#include "legacy/batches.h"
 #include "legacy/log_converter.h"
 #include "legacy/row_converter.h"
 
@@ -161,14 +162,8 @@ class StoreConverter {
     RETURN_IF_ERROR(assign_changes(jobs, [](ShardJob& job, auto key, auto splice) {
       job.change_size_bytes += ChangeSet::estimate_memory_bytes(key, splice);
     }));
-    for (std::span remaining(jobs); !remaining.empty();) {
-      size_t count = 1;
-      for (size_t size_bytes = remaining[0].change_size_bytes; count < remaining.size(); ++count) {
-        size_bytes += remaining[count].change_size_bytes;
-        if (size_bytes > options_.memory_bytes / 4) break;
-      }
-      const std::span batch = remaining.first(count);
-      remaining = remaining.subspan(count);
+    for (const std::span batch : divide_into_batches(std::span(jobs), &ShardJob::change_size_bytes,
+                                                     options_.memory_bytes / 4)) {
       RETURN_IF_ERROR(assign_changes(batch, [](ShardJob& job, auto key, auto splice) {
         job.changes.add_change(key, splice);
       }));
