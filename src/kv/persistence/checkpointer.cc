@@ -47,12 +47,15 @@ bool Checkpointer::is_log_too_long() const {
 
 void Checkpointer::update_apply_pause() {
   const slices::SliceStore& store = context_.slice_store;
-  const bool awaits_checkpoint = store.has_excess_unsaved_deltas() || is_log_too_long();
+  // A replay releases no log. It must end on a full disk too, so that the node can serve reads.
+  const bool awaits_checkpoint = context_.is_started()
+                                     ? store.has_excess_unsaved_deltas() || is_log_too_long()
+                                     : store.has_excess_unsaved_deltas() && !is_waiting_for_space_;
   // Without disk space no rewrite can end the backlog. The node then refuses new data, and the
   // removals that free the space must still apply.
   const bool awaits_rewrites = store.get_backlog() >= 1 && !store.is_waiting_for_space();
-  // The size of the recovered log bounds the deltas of a replay, which must end on a full disk too.
-  const bool is_paused = context_.is_started() && (awaits_checkpoint || awaits_rewrites);
+  // An offline store applies one bounded part of the log, and saves it at the end.
+  const bool is_paused = !context_.is_offline && (awaits_checkpoint || awaits_rewrites);
   if (!is_paused) {
     apply_wait_.reset();
   } else if (!apply_wait_) {
@@ -118,15 +121,18 @@ Task<> Checkpointer::save_and_stop() {
 }
 
 Task<> Checkpointer::write_until_saved(absl::AnyInvocable<Task<absl::Status>()> write) {
-  for (bool has_warned = false;; has_warned = true) {
+  while (true) {
     const absl::Status status = co_await write();
-    if (status.ok()) co_return;
+    if (status.ok()) break;
     if (!absl::IsResourceExhausted(status)) {
       co_await await_callback([&](auto /*on_done*/) { context_.runtime.request_stop(status); });
     }
-    if (!has_warned) log_warning("a checkpoint waits for disk space: {}", status.ToString());
+    if (!std::exchange(is_waiting_for_space_, true)) {
+      log_warning("a checkpoint waits for disk space: {}", status.ToString());
+    }
     co_await sleep_for(context_.reactor, full_disk_retry_interval);
   }
+  is_waiting_for_space_ = false;
 }
 
 Task<> Checkpointer::save_deltas() {

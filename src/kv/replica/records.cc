@@ -20,7 +20,7 @@ absl::Cord encode_replica_state(const ReplicaRecord& record, absl::Cord machine_
   return machine_state;
 }
 
-slices::ShardImage create_shard_image(const StoredReplica& replica) {
+slices::ShardImage create_row_image(const StoredReplica& replica) {
   const ReplicaRecord& record = replica.record;
   const KeyRange range = record.state ? record.state->descriptor.range : KeyRange{};
   slices::ShardImage image = slices::create_empty_image(record.name.shard, record.name.lane, range);
@@ -30,7 +30,12 @@ slices::ShardImage create_shard_image(const StoredReplica& replica) {
     image.slices = replica.rows.slices;
     image.is_damaged = replica.rows.is_damaged;
   }
-  image.state = encode_replica_state(record, absl::Cord(replica.machine_state));
+  return image;
+}
+
+slices::ShardImage create_shard_image(const StoredReplica& replica) {
+  slices::ShardImage image = create_row_image(replica);
+  image.state = encode_replica_state(replica.record, absl::Cord(replica.machine_state));
   return image;
 }
 

@@ -84,6 +84,8 @@ absl::Cord encode_replica_state(const ReplicaRecord& record, absl::Cord machine_
 // These two convert to and from an element of a manifest. The second returns Internal if the state
 // is malformed.
 slices::ShardImage create_shard_image(const StoredReplica& replica);
+// The same without the state.
+slices::ShardImage create_row_image(const StoredReplica& replica);
 absl::StatusOr<StoredReplica> decode_shard_image(slices::ShardImage image);
 
 // The tombstone of a shard that was merged away, of which no replica can exist again.

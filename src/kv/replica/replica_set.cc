@@ -6,7 +6,9 @@
 namespace hivegraph::kv {
 
 Replica& ReplicaSet::create_replica(StoredReplica stored) {
-  slices::ShardRows& rows = context_.slice_store.install_slices(create_shard_image(stored));
+  // The replica sets its state before its first checkpoint. At a start, that state would now hold a
+  // copy of the whole recovered log.
+  slices::ShardRows& rows = context_.slice_store.install_slices(create_row_image(stored));
   return start_replica(std::move(stored), rows);
 }
 
