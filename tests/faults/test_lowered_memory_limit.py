@@ -4,11 +4,9 @@ import secrets
 import struct
 import time
 from collections.abc import Callable
-from contextlib import suppress
 from itertools import product
 
 from harness import Cluster, execute_pipeline, wait_until
-from known_issues import detect_known_issue, expect_known_issue
 from store_files import find_data_files, overwrite_content
 from test_memory import MEMORY_MIB, read_memory_mib
 
@@ -123,18 +121,15 @@ def test_short_log_that_changes_many_lists_is_replayed_within_lower_limit(
     assert read_memory_mib(large_node.node, "VmHWM") <= MEMORY_MIB
 
 
-@expect_known_issue("a replay of bulk writes can exceed a much lower limit", strict=False)
 def test_bulk_load_is_replayed_within_lower_limit(create_cluster: Callable[..., Cluster]) -> None:
     large_node = LargeNode(create_cluster, thread_count=4, checkpoint_log_mib=128)
     for source, start in product(range(100), range(0, 50_000, 10_000)):
         edges = [struct.pack("<QQQ", source, start + index, 1) for index in range(10_000)]
         large_node.client.execute_command("EDGE.ADDMANY", "like", b"".join(edges))
     large_node.cluster.memory_mib = MEMORY_MIB
-    with suppress(TimeoutError):  # The replay can outlast the wait for the client port.
-        large_node.node.restart()
-    peak_mib = read_memory_mib(large_node.node, "VmHWM")
-    with detect_known_issue():
-        assert peak_mib <= MEMORY_MIB
+    large_node.node.restart()
+    large_node.cluster.wait_until_healthy()
+    assert read_memory_mib(large_node.node, "VmHWM") <= MEMORY_MIB
 
 
 def test_retired_log_is_recovered_within_limit(create_cluster: Callable[..., Cluster]) -> None:
@@ -143,7 +138,6 @@ def test_retired_log_is_recovered_within_limit(create_cluster: Callable[..., Clu
     assert large_node.measure_recovery_mib() <= MEMORY_MIB
 
 
-@expect_known_issue("a recovery holds one replica's unapplied entries and changed rows in memory")
 def test_lagging_replica_is_recovered_within_limit(create_cluster: Callable[..., Cluster]) -> None:
     arguments = ["--checkpoint-interval-ms=300", "--scrub-interval-ms=1000"]
     cluster = create_cluster(3, memory_mib=MEMORY_MIB, server_arguments=arguments)
@@ -165,7 +159,4 @@ def test_lagging_replica_is_recovered_within_limit(create_cluster: Callable[...,
     lagging_node.start()
     cluster.recover_shards()
     assert client.execute_command("KV.GET", "key") == value.encode()
-    peak_mib = read_memory_mib(lagging_node, "VmHWM")
-    assert peak_mib <= MEMORY_MIB + 400 * 20 * len(PROPERTIES) / 2**20
-    with detect_known_issue():
-        assert peak_mib <= MEMORY_MIB
+    assert read_memory_mib(lagging_node, "VmHWM") <= MEMORY_MIB
