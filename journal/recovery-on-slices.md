@@ -19,6 +19,9 @@ A step now has one path for every source: verify, complete, replay, install.
 | Why fold, and not save delta files? | | A slice with gigabytes of chunks could not be opened afterwards. |
 | Is a retired store opened for writing? | | No. So it needs no lock, damage that a step finds is remembered in memory, and a lost `layout` or manifest costs nothing or one reactor. |
 
+In `test_recovery_memory.py`, a retired replica replays 256 MiB of values on nodes with `--memory-mib 128`. In one run, the resident
+size peaked at 106 MiB on the replaying node and at 108 MiB on the one that offered the entries. The old code was not run on that test.
+
 A source is saved to `superseded/` only if the result lacks one of its rows or entries. Before, every damaged source was.
 
 ## A chunk is a worse unit of damage than a block

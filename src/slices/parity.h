@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/status.h"
 #include "slices/slice_image.h"
 
 namespace hivegraph::slices {

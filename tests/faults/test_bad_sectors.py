@@ -17,9 +17,10 @@ RETIREMENT_MESSAGE = "moving the store to"
 BASES = "slices/*.base"
 DELTAS = "slices/*.deltas"
 SEGMENTS = "log/*.segment"
+# One readable copy suffices for these; see test_redundant_files.py. So every sector of them fails.
+MIRRORED_FILES = ["slices/manifest-*", "slices/layout"]
 SMALL_FILES = [
-    "slices/manifest-*",
-    "slices/layout",
+    *MIRRORED_FILES,
     "log/MANIFEST_VERSIONS",
     "log/FORMAT",
     "metadata",
@@ -63,7 +64,9 @@ def fail_first_start(node: Node, pattern: str) -> FileFaults:
     sector = find_sector(node, pattern)
     assert sector
     faults = FileFaults(node)
-    faults.fail_sector(node.data_directory / sector[0], offset=sector[1])
+    faults.fail_sector(
+        node.data_directory / sector[0], offset=-1 if pattern in MIRRORED_FILES else sector[1]
+    )
     faults.launch_node()
     assert node.process.wait(timeout=60) == 1
     return faults

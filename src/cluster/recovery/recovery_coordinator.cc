@@ -189,11 +189,10 @@ class RecoveryCoordinator {
         list_live_nodes(), [this](NodeId node) { return fence_.exchange_routes(node); });
   }
 
-  // Its range can still change. Only the replay of a recovered replica is awaited without a limit.
-  bool has_replaying_survivor(const std::vector<LostRange>& lost_ranges, bool has_timed_out) const {
+  // Its range can still change.
+  bool has_replaying_survivor(const std::vector<LostRange>& lost_ranges) const {
     const auto is_replaying = [&](const kv::ShardStatus& replica) {
       return replica.unapplied_size_bytes > 0 &&
-             (!has_timed_out || replica.route.descriptor.epoch == kv::unassigned_epoch) &&
              std::ranges::any_of(lost_ranges, [&](const LostRange& lost) {
                return lost.range.overlaps(replica.route.descriptor.range);
              });
@@ -224,7 +223,7 @@ class RecoveryCoordinator {
         if (!is_dry_run_) co_await spread_recovered_routes();
         std::vector<LostRange> lost_ranges = co_await evaluate_survey();
         bool may_change = co_await run_job(executor_, context_.reactor, [&] {
-          return has_replaying_survivor(lost_ranges, now >= replay_deadline);
+          return now < replay_deadline && has_replaying_survivor(lost_ranges);
         });
         auto previous_loss_times = std::exchange(first_loss_times, {});
         for (const LostRange& lost : lost_ranges) {

@@ -34,6 +34,7 @@ absl::StatusOr<SuppliedRows> read_rows(const kv::ReproducedRows& source,
                                        const RowRequest& request) {
   const std::vector<slices::SliceImage>& images = source.slices[request.family];
   std::vector<KeyRange> ranges;
+  ranges.reserve(images.size());
   for (const slices::SliceImage& image : images) ranges.push_back(image.range);
   ranges = storage::intersect_ranges(ranges, request.ranges);
   for (const KeyRange& lost : source.lost_ranges[request.family]) {

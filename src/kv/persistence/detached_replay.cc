@@ -71,6 +71,7 @@ Task<absl::Status> DetachedReplay::apply_entry(DetachedShard& shard, const raft:
 Task<absl::Status> DetachedReplay::fold_deltas() {
   unfolded_bytes_ = 0;
   std::vector<slices::ShardImage> images;
+  images.reserve(shards_.size());
   for (const auto& [start, shard] : shards_) {
     images.push_back(shard->get_image_editor().create_image());
   }

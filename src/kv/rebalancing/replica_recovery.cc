@@ -18,6 +18,7 @@ const KeyRange& get_part_range(const ExtractedPart& part) { return part.state.de
 
 Task<absl::Status> ReplicaReplacer::recover_replica(PreparedRecovery recovery) {
   std::vector<KeyRange> ranges;
+  ranges.reserve(recovery.replaced_sources.size());
   for (const auto& source : recovery.replaced_sources) ranges.push_back(source.descriptor.range);
   if (recovery.replaced_sources.empty()) {
     if (recovery.parts.empty()) co_return absl::AbortedError("none of the lost keys is intact");

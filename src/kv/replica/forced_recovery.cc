@@ -27,10 +27,6 @@ StoredReplica create_part_replica(ExtractedPart part, ShardDescriptor descriptor
   return {std::move(record), std::move(part.machine_state), std::move(part.rows)};
 }
 
-raft::Position get_last_position(const ReplicaRecord& record) {
-  return record.raft.entries.empty() ? record.raft.base : record.raft.entries.back().position;
-}
-
 ClusterTime get_max_cluster_time(const ReplicaRecord& record) {
   ClusterTime max_time = record.state ? record.state->shard_time : ClusterTime();
   for (const raft::Entry& entry : record.raft.entries) {

@@ -49,8 +49,6 @@ raft::Configuration make_single_voter_configuration(NodeId node);
 
 bool is_range_change(const raft::Entry& entry);
 
-raft::Position get_last_position(const ReplicaRecord& record);
-
 // Returns the shard time that `record` has after applying all of its entries.
 ClusterTime get_max_cluster_time(const ReplicaRecord& record);
 
