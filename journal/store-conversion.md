@@ -45,6 +45,9 @@ which one hit live data. Five entries that a checkpoint had divided were finishe
 
 - I expected a clean stop to need no snapshots. But the nodes that stop later elect leaders, and one checkpoint after that puts their
   base beyond the first node's log: with a checkpoint interval of 1 s, it took 51 snapshots. The manual now says to stop all nodes together.
+- Verifying the tables first was not enough. With one wrong read during the later scan, RocksDB returned other values and no error.
+  The reader now remembers a hash of each 64 KiB, and the conversion stops if two reads differ. The table above precedes that; three runs of its
+  first row then took 14.5, 14.7 and 13.2 s.
 - The crash test first failed in the simulator, whose rename removed the source, synced the directory, and only then created the target.
 - A replaced log segment can be the only sign of a restore, and the conversion deletes the segments. Writing the `outdated` mark would also
   have lifted the refusal of a duplicate store, so the conversion replaces the inodes of the progress files instead.

@@ -1,6 +1,8 @@
 #include "legacy/rocksdb_file_system.h"
 
 #include <rocksdb/file_system.h>
+#include <xxhash.h>
+#include <boost/align/align_up.hpp>
 
 #include "legacy/engine_reader.h"
 
@@ -13,10 +15,10 @@ using rocksdb::IOStatus;
 
 constexpr std::string_view current_file_content = "MANIFEST-000001\n";
 
-IOStatus report_error(const absl::Status& status, ErrorLatch& errors) {
+IOStatus report_error(const absl::Status& status, ReadMonitor& monitor) {
   const std::string message(status.message());
   if (absl::IsDataLoss(status)) return IOStatus::Corruption(message);
-  errors.record_error(status);
+  monitor.record_error(status);
   return IOStatus::IOError(message);
 }
 
@@ -41,32 +43,40 @@ class MemoryFile final : public rocksdb::FSSequentialFile {
 
 class TableFile final : public rocksdb::FSRandomAccessFile {
  public:
-  TableFile(std::unique_ptr<File> file, ErrorLatch& errors)
-      : file_(std::move(file)), errors_(errors) {}
+  TableFile(std::string path, std::unique_ptr<File> file, ReadMonitor& monitor)
+      : path_(std::move(path)), file_(std::move(file)), monitor_(monitor) {}
 
   IOStatus Read(uint64_t offset, size_t size_bytes, const IOOptions& /*options*/,
                 rocksdb::Slice* result, char* buffer, IODebugContext* /*context*/) const override {
+    const size_t padding_bytes = offset % ReadMonitor::chunk_size_bytes;
+    const uint64_t start = offset - padding_bytes;
     FileWindow window;
-    const auto bytes = read_file_range(*file_, offset, size_bytes, window);
-    if (!bytes.ok()) return report_error(bytes.status(), errors_);
-    *result = {buffer, bytes->copy(buffer, size_bytes)};
+    const absl::StatusOr<std::string_view> bytes = read_file_range(
+        *file_, start,
+        boost::alignment::align_up(padding_bytes + size_bytes, ReadMonitor::chunk_size_bytes),
+        window);
+    const absl::Status status =
+        bytes.ok() ? monitor_.compare_chunks(path_, start, *bytes) : bytes.status();
+    if (!status.ok()) return report_error(status, monitor_);
+    *result = {buffer, bytes->copy(buffer, size_bytes, std::min(padding_bytes, bytes->size()))};
     return IOStatus::OK();
   }
 
  private:
+  const std::string path_;
   const std::unique_ptr<File> file_;
-  ErrorLatch& errors_;
+  ReadMonitor& monitor_;
 };
 
 class ReadOnlyFileSystem final : public rocksdb::FileSystemWrapper {
  public:
   ReadOnlyFileSystem(hivegraph::FileSystem& file_system, std::string directory,
-                     std::string manifest_content, ErrorLatch& errors)
+                     std::string manifest_content, ReadMonitor& monitor)
       : FileSystemWrapper(Default()),
         file_system_(file_system),
         directory_(std::move(directory)),
         manifest_content_(std::move(manifest_content)),
-        errors_(errors) {}
+        monitor_(monitor) {}
 
   const char* Name() const override { return "hivegraph.read_only"; }
 
@@ -74,8 +84,8 @@ class ReadOnlyFileSystem final : public rocksdb::FileSystemWrapper {
                                std::unique_ptr<rocksdb::FSRandomAccessFile>* result,
                                IODebugContext* /*context*/) override {
     auto file = open_table(path);
-    if (!file.ok()) return report_error(file.status(), errors_);
-    *result = std::make_unique<TableFile>(*std::move(file), errors_);
+    if (!file.ok()) return report_error(file.status(), monitor_);
+    *result = std::make_unique<TableFile>(get_real_path(path), *std::move(file), monitor_);
     return IOStatus::OK();
   }
 
@@ -99,7 +109,7 @@ class ReadOnlyFileSystem final : public rocksdb::FileSystemWrapper {
                        IODebugContext* /*context*/) override {
     const auto file = open_table(path);
     const absl::StatusOr<uint64_t> size_bytes = file.ok() ? (*file)->get_size() : file.status();
-    if (!size_bytes.ok()) return report_error(size_bytes.status(), errors_);
+    if (!size_bytes.ok()) return report_error(size_bytes.status(), monitor_);
     *result = *size_bytes;
     return IOStatus::OK();
   }
@@ -111,24 +121,55 @@ class ReadOnlyFileSystem final : public rocksdb::FileSystemWrapper {
   }
 
  private:
+  std::string get_real_path(const std::string& path) const {
+    return directory_ + path.substr(path.rfind('/'));
+  }
+
   absl::StatusOr<std::unique_ptr<File>> open_table(const std::string& path) {
-    return open_existing_file(file_system_, directory_ + path.substr(path.rfind('/')));
+    return open_existing_file(file_system_, get_real_path(path));
   }
 
   hivegraph::FileSystem& file_system_;
   const std::string directory_;
   const std::string manifest_content_;
-  ErrorLatch& errors_;
+  ReadMonitor& monitor_;
 };
 
 }  // namespace
 
+void ReadMonitor::record_error(const absl::Status& status) {
+  const std::lock_guard lock(mutex_);
+  status_.Update(status);
+}
+
+absl::Status ReadMonitor::compare_chunks(const std::string& path, uint64_t offset,
+                                         std::string_view bytes) {
+  for (size_t start = 0; start < bytes.size(); start += chunk_size_bytes) {
+    const std::string_view chunk = bytes.substr(start, chunk_size_bytes);
+    const uint64_t hash = XXH3_64bits(chunk.data(), chunk.size()) | 1;
+    const size_t index = (offset + start) / chunk_size_bytes;
+    const std::lock_guard lock(mutex_);
+    std::vector<uint64_t>& hashes = chunk_hashes_[path];
+    hashes.resize(std::max(hashes.size(), index + 1));
+    if (hashes[index] == 0) hashes[index] = hash;
+    if (hashes[index] == hash) continue;
+    return absl::InternalError(
+        fmt::format("two reads at offset {} of {} differ", offset + start, path));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status ReadMonitor::get_status() const {
+  const std::lock_guard lock(mutex_);
+  return status_;
+}
+
 std::unique_ptr<rocksdb::Env> create_read_only_environment(FileSystem& file_system,
                                                            std::string directory,
                                                            std::string manifest_content,
-                                                           ErrorLatch& errors) {
+                                                           ReadMonitor& monitor) {
   return rocksdb::NewCompositeEnv(std::make_shared<ReadOnlyFileSystem>(
-      file_system, std::move(directory), std::move(manifest_content), errors));
+      file_system, std::move(directory), std::move(manifest_content), monitor));
 }
 
 }  // namespace hivegraph::legacy

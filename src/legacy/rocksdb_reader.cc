@@ -114,7 +114,7 @@ class RocksDbReader final : public EngineReader {
       manifest_ = std::move(previous_manifest);
       database_ = *std::move(previous);
     }
-    return errors_.get_status();
+    return monitor_.get_status();
   }
 
   uint64_t get_commit_count() const override {
@@ -131,9 +131,9 @@ class RocksDbReader final : public EngineReader {
     const std::vector<Table>& tables = database_->tables;
     std::vector<std::optional<KeyRange>> ranges(tables.size());
     RETURN_IF_ERROR(threads.run_jobs(tables.size(), [&](size_t index) {
-      // One wrong read proves no damage.
+      // One wrong read proves no damage, and the monitor notices if the second differs.
       if (find_damaged_range(tables[index])) ranges[index] = find_damaged_range(tables[index]);
-      return errors_.get_status();
+      return monitor_.get_status();
     }));
     for (size_t index = 0; index < tables.size(); ++index) {
       if (const std::optional<KeyRange>& range = ranges[index]) {
@@ -163,7 +163,7 @@ class RocksDbReader final : public EngineReader {
 
  private:
   absl::Status convert_status(const rocksdb::Status& status) const {
-    RETURN_IF_ERROR(errors_.get_status());
+    RETURN_IF_ERROR(monitor_.get_status());
     if (status.ok()) return absl::OkStatus();
     const std::string message = fmt::format("cannot read {}: {}", directory_, status.ToString());
     // A record that has a valid checksum and cannot be decoded is reported for "VersionEdit".
@@ -207,7 +207,7 @@ class RocksDbReader final : public EngineReader {
 
   absl::StatusOr<std::shared_ptr<const Database>> open_database(std::string manifest) const {
     auto database = std::make_shared<Database>(
-        create_read_only_environment(file_system_, directory_, std::move(manifest), errors_));
+        create_read_only_environment(file_system_, directory_, std::move(manifest), monitor_));
     rocksdb::DB* handle = nullptr;
     const rocksdb::Status status = rocksdb::DB::OpenForReadOnly(
         make_options(*database->environment), virtual_directory, &handle);
@@ -256,7 +256,7 @@ class RocksDbReader final : public EngineReader {
   std::string manifest_;
   DamageRecord damage_;
   std::vector<Table> damaged_tables_;
-  mutable ErrorLatch errors_;
+  mutable ReadMonitor monitor_;
   std::shared_ptr<const Database> database_;
 };
 

@@ -7,6 +7,7 @@
 #include "graph/layout/link_rows.h"
 #include "legacy/block_list.h"
 #include "storage/key_ranges.h"
+#include "storage/repeated_read.h"
 
 namespace hivegraph::legacy {
 namespace {
@@ -198,7 +199,8 @@ absl::StatusOr<ConvertedRows> convert_rows(const RowSource& source, const KeyRan
   ConvertedRows rows{{.range = {range.start, range.start}}};
   slices::ShardImage& image = rows.image;
   for (const KeyRange& intact : list_intact_ranges(source, range)) {
-    auto part = convert_range(source, intact, directory, limits, rows.property_types);
+    auto part = storage::repeat_on_data_loss(
+        [&] { return convert_range(source, intact, directory, limits, rows.property_types); });
     if (absl::IsDataLoss(part.status())) {
       log_error("cannot convert the keys from {:?} to {:?}: {}", intact.start, intact.end,
                 std::string(part.status().message()));

@@ -5,6 +5,7 @@
 #include "base/codec.h"
 #include "base/logging.h"
 #include "kv/replica/log_record_format.h"
+#include "storage/repeated_read.h"
 
 namespace hivegraph::legacy {
 namespace {
@@ -67,7 +68,8 @@ absl::StatusOr<LocalRecords> read_key_space(const EngineReader& engine, char pre
 }
 
 absl::StatusOr<LocalRecords> read_local_records(const EngineReader& engine) {
-  absl::StatusOr<LocalRecords> records = read_key_space(engine, record_prefix);
+  absl::StatusOr<LocalRecords> records =
+      storage::repeat_on_data_loss([&] { return read_key_space(engine, record_prefix); });
   if (!absl::IsDataLoss(records.status())) return records;
   ASSIGN_OR_RETURN(LocalRecords copies, read_key_space(engine, record_copy_prefix));
   if (copies.erase(std::string(1, record_prefix)) == 0) return records;

@@ -12,6 +12,7 @@
 #include "legacy/testing/stored_rows.h"
 #include "runtime/system_runtime.h"
 #include "simulated_runtime/simulation.h"
+#include "slices/testing/faulty_file_system.h"
 #include "storage/key_ranges.h"
 #include "storage/log/recovery.h"
 
@@ -328,6 +329,55 @@ TEST(UpgradeTest, DamagedPageCostsOnlyItsShards) {
     damaged_count += static_cast<size_t>(upgrade_damaged_store(store, 0));
   }
   EXPECT_GT(damaged_count, 0);
+}
+
+TEST(UpgradeTest, IgnoresTornManifestRecordButNotALostOne) {
+  const auto get_manifest = [](const OldStore& store) -> std::string& {
+    const std::string& name = store.get_content("engine/CURRENT");
+    return store.get_content("engine/" + name.substr(0, name.find('\n')));
+  };
+  OldStore torn_store(2);
+  get_manifest(torn_store) += get_manifest(torn_store).substr(0, 20);
+  EXPECT_TRUE(torn_store.upgrade_and_read() == get_expected_contents(2));
+
+  OldStore truncated_store(2);
+  get_manifest(truncated_store).resize(100);
+  ASSERT_EQ(truncated_store.upgrade_store(), absl::OkStatus());
+  EXPECT_TRUE(truncated_store.has_file("invalid") && truncated_store.has_file("engine"));
+}
+
+TEST(UpgradeTest, OneFailedOrWrongReadNeverOmitsAValue) {
+  using slices::testing::DiskCall;
+  for (const size_t node_index : {0, 2}) {
+    OldStore store(node_index);
+    slices::testing::FaultyFileSystem file_system(store.disk);
+    simulation::Simulation simulation(1);
+    simulation::SimulatedRuntime runtime(simulation.add_machine("other"));
+    const auto read_values = [&]() -> absl::StatusOr<RowMap> {
+      file_system.read_count = 0;
+      ASSIGN_OR_RETURN(const auto engine, open_engine_reader(file_system, store_path));
+      ASSIGN_OR_RETURN(const auto damaged_ranges, engine->find_damage({runtime, 1}));
+      EXPECT_THAT(damaged_ranges, IsEmpty());
+      RowMap values;
+      RETURN_IF_ERROR(engine->scan_values({"a", "z"}, [&](auto key, auto value) {
+        values.emplace(key, value);
+        return absl::OkStatus();
+      }));
+      return values;
+    };
+    const RowMap expected_values = read_values().value();
+    for (uint64_t failed_count = file_system.read_count; failed_count > 0; --failed_count) {
+      for (const absl::Status& status : {absl::InternalError("I/O error"), absl::OkStatus()}) {
+        file_system.intercept = [&](DiskCall call, const std::string& /*path*/) {
+          const bool fails = call == DiskCall::Read && file_system.read_count == failed_count;
+          return fails ? std::optional(status) : std::nullopt;
+        };
+        const absl::StatusOr<RowMap> values = read_values();
+        ASSERT_TRUE(!values.ok() || *values == expected_values) << failed_count << status;
+        ASSERT_TRUE(status.ok() || !absl::IsDataLoss(values.status())) << failed_count;
+      }
+    }
+  }
 }
 
 TEST(UpgradeTest, ReadsDamagedChangeFileFromItsCopy) {
