@@ -37,7 +37,7 @@ run: build
 test: configure-tests install-test-tools $(NODE_MODULES)
 	ninja -C build -j $(JOBS)
 	$(CTEST) build
-	$(PYTEST) tests/integration
+	$(PYTEST) tests/models tests/integration
 
 test-faults: build-fault-tools
 	$(FAULT_PYTEST)
@@ -83,7 +83,7 @@ lint: configure-tests $(RUFF) $(NODE_MODULES)
 	shellcheck .ci/run $(call list_files,'*.sh')
 	$(RUFF) format --check
 	$(RUFF) check
-	$(PYTHON) -m mypy $(call list_files,'*.py' ':!tests')
+	$(PYTHON) -m mypy $(call list_files,'*.py' ':!tests') $(call list_files,'tests/models/*.py')
 	npm run --prefix $(NODE_PACKAGE) lint
 	$(PYTHON) scripts/check_layer_includes.py src
 	scripts/run_clang_tidy.sh build $(JOBS)
