@@ -5,6 +5,7 @@ import type { ConnectionOptions } from "node:tls";
 export type Vertex = string | bigint | number;
 export type Argument = Vertex | Buffer;
 export type Direction = "OUT" | "IN";
+export type Edge = [type: string, source: Vertex, target: Vertex];
 export type Reply = string | number | Buffer | null | Reply[];
 
 export interface ClientOptions {
@@ -22,9 +23,23 @@ export interface ClientOptions {
   clusterId?: string;
 }
 
+/** A false condition gives a HivegraphError with the code REJECTED. */
 export interface AddOptions {
   timeMs?: number;
   properties?: string | Buffer;
+  /** Leaves an existing edge unchanged. */
+  nx?: boolean;
+  /** Only replaces the properties of an existing edge. */
+  xx?: boolean;
+  /** For the source's OUT list. This and the guards apply only to creating the edge. */
+  maxDegree?: number;
+  ifEdges?: Edge[];
+  unlessEdges?: Edge[];
+}
+
+export interface RemoveOptions {
+  /** The removal is rejected unless the edge is present with this time. */
+  ifTimeMs?: number;
 }
 
 export interface TimeWindow {
@@ -57,7 +72,12 @@ export class Client {
   /** Returns whether the edge is new. */
   addEdge(type: string, source: Vertex, target: Vertex, options?: AddOptions): Promise<boolean>;
   /** Returns whether the edge existed. */
-  removeEdge(type: string, source: Vertex, target: Vertex): Promise<boolean>;
+  removeEdge(
+    type: string,
+    source: Vertex,
+    target: Vertex,
+    options?: RemoveOptions,
+  ): Promise<boolean>;
   getDegree(
     type: string,
     direction: Direction,

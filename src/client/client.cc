@@ -71,7 +71,7 @@ Reply create_error_reply(std::string_view prefix, std::string_view message) {
 void record_attempt(Reply attempt, Reply& reply) {
   if (has_error(reply, ErrorCode::Indeterminate) &&
       (is_refusal(attempt) || has_error(attempt, ErrorCode::Full) ||
-       has_error(attempt, ErrorCode::AccessDenied))) {
+       has_error(attempt, ErrorCode::AccessDenied) || has_error(attempt, ErrorCode::Rejected))) {
     reply = create_error_reply("INDETERMINATE retry failed:", attempt.text);
   } else {
     reply = std::move(attempt);

@@ -9,6 +9,13 @@ void append_option(const char* keyword, std::optional<uint64_t> value, Command& 
   if (value) command.insert(command.end(), {keyword, std::to_string(*value)});
 }
 
+void append_guards(const char* keyword, const std::vector<EdgeName>& edges, Command& command) {
+  for (const auto& [edge_type, source, target] : edges) {
+    command.insert(command.end(),
+                   {keyword, edge_type, std::to_string(source), std::to_string(target)});
+  }
+}
+
 void append_window(const TimeWindow& window, Command& command) {
   append_option("SINCE", window.since_ms, command);
   append_option("UNTIL", window.until_ms, command);
@@ -35,8 +42,8 @@ bool Graph::add_edge(uint64_t source, uint64_t target, const AddOptions& options
   return client_->execute(build_add_command(source, target, options)).get_integer() != 0;
 }
 
-bool Graph::remove_edge(uint64_t source, uint64_t target) {
-  return client_->execute(build_remove_command(source, target)).get_integer() != 0;
+bool Graph::remove_edge(uint64_t source, uint64_t target, const RemoveOptions& options) {
+  return client_->execute(build_remove_command(source, target, options)).get_integer() != 0;
 }
 
 std::optional<Link> Graph::get_edge(uint64_t source, uint64_t target) {
@@ -91,11 +98,20 @@ Command Graph::build_add_command(uint64_t source, uint64_t target,
   Command command = build_edge_command("EDGE.ADD", source, target);
   append_option("TIME", options.time_ms, command);
   if (options.properties) command.insert(command.end(), {"PROPS", *options.properties});
+  if (options.mode != AddMode::Always) {
+    command.emplace_back(options.mode == AddMode::IfAbsent ? "NX" : "XX");
+  }
+  append_option("MAXDEGREE", options.max_degree, command);
+  append_guards("IF", options.if_edges, command);
+  append_guards("UNLESS", options.unless_edges, command);
   return command;
 }
 
-Command Graph::build_remove_command(uint64_t source, uint64_t target) const {
-  return build_edge_command("EDGE.REMOVE", source, target);
+Command Graph::build_remove_command(uint64_t source, uint64_t target,
+                                    const RemoveOptions& options) const {
+  Command command = build_edge_command("EDGE.REMOVE", source, target);
+  append_option("IFTIME", options.if_time_ms, command);
+  return command;
 }
 
 Command Graph::build_get_command(uint64_t source, uint64_t target) const {

@@ -9,6 +9,7 @@
 
 #include "base/status.h"
 #include "base/types.h"
+#include "graph/conditions.h"
 #include "graph/loss.h"
 #include "graph/types.h"
 #include "kv/reply_credit.h"
@@ -162,6 +163,15 @@ class GraphService {
   // Returns whether the edge existed.
   virtual void remove_edge(const EdgeId& edge, const kv::WriteOptions& options,
                            ResultCallback<bool> on_done) = 0;
+
+  // Like the two above, but a false condition gives create_rejection_error(). No guard may name
+  // `edge`, and `conditions.edge` must not be SameTime.
+  virtual void add_edge_if(const EdgeId& edge, uint64_t time_ms,
+                           std::optional<std::string_view> properties,
+                           const WriteConditions& conditions, const kv::WriteOptions& options,
+                           ResultCallback<bool> on_done) = 0;
+  virtual void remove_edge_if(const EdgeId& edge, uint64_t expected_time_ms,
+                              const kv::WriteOptions& options, ResultCallback<bool> on_done) = 0;
 
   // Adds edges at bulk priority and returns how many were created. Of duplicates the first wins.
   // After Unknown any subset may have been added, each edge in both directions or neither.

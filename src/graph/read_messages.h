@@ -42,6 +42,9 @@ enum class ReadKind : uint8_t {
   MergePage,
   // The request is this byte. The whole reply is an encoded LossPage.
   Losses,
+  // See shard/condition_messages.h for these two.
+  CheckGuard,
+  CountIndex,
 };
 
 enum class EdgePresence : uint8_t {

@@ -5,12 +5,14 @@
 #include <absl/container/btree_map.h>
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "base/status.h"
 #include "base/types.h"
+#include "graph/conditions.h"
 #include "graph/layout/keys.h"
 #include "kv/routing/route_table.h"
 
@@ -34,8 +36,9 @@ enum class WriteStep : uint8_t {
   // Compares the name that the shard has for `type` with the one whose hash is `version`. With
   // `is_add`, also records it if there is none. The reply is an encoded TypeClaimReply.
   ClaimType,
-  // At the reverse link, after a Refused prepare: refuses the write unless it has committed. An
-  // earlier prepare can have been admitted before the forward link's shard lost writes.
+  // At the reverse link: refuses the write unless it has committed. It ends a conditional intent
+  // whose check is unknown, and follows a Refused prepare, because an earlier one can have been
+  // admitted before the forward link's shard lost writes.
   Veto,
   // Finalizes the intent of a client's write that the reverse link has Refused, and undoes it.
   Refuse,
@@ -72,7 +75,20 @@ enum class Outcome : uint8_t {
   // The write has expired and its reverse link is not in the requested state, but the range of that
   // link can have committed the write and lost it.
   Lost,
+  // Not applied, and no duplicate will be: a condition is false. See make_rejection().
+  FirstRejection = 32,
+  LastRejection = FirstRejection + edge_condition_index,
 };
+
+inline Outcome make_rejection(size_t condition_index) {
+  return static_cast<Outcome>(static_cast<size_t>(Outcome::FirstRejection) + condition_index);
+}
+
+// Returns the index of the false condition, or nullopt if `outcome` is no rejection.
+inline std::optional<size_t> parse_rejection(Outcome outcome) {
+  if (outcome < Outcome::FirstRejection) return std::nullopt;
+  return static_cast<size_t>(outcome) - static_cast<size_t>(Outcome::FirstRejection);
+}
 
 struct WriteHeader {
   WriteStep step{};
@@ -82,8 +98,9 @@ struct WriteHeader {
   uint8_t is_restore : 1 = 0;  // See IntentRecord.
   // The add or removal of a repair. Such a removal applies only to an edge with its record's time.
   uint8_t overrides_loss : 1 = 0;
-  uint8_t has_origin : 1 = 0;  // Only a Begin can have one.
-  uint8_t reserved : 2 = 0;
+  uint8_t has_origin : 1 = 0;      // Only a Begin can have one.
+  uint8_t has_conditions : 1 = 0;  // Only for a Begin of one edge.
+  uint8_t is_veto : 1 = 0;         // A Prepare that is Refused unless a duplicate has applied.
   EdgeType type{};
   uint32_t edge_count = 0;
   // For Begin, `sender` and `version` + EdgeRecord::ordinal are the request ID of an edge.
@@ -109,7 +126,9 @@ struct EdgeRecord {
   }
 };
 
-// A view of a header, its edge records, the origin after its 8-bit size, and the properties.
+// A view of a header, its edge records, the origin after its 8-bit size, the conditions as a
+// string, and the properties. The header says whether there is an origin, and whether there are
+// conditions.
 class WriteCommand {
  public:
   explicit WriteCommand(std::string_view bytes)
@@ -126,13 +145,21 @@ class WriteCommand {
     const std::string_view suffix = get_suffix();
     return header_.has_origin != 0 ? suffix.substr(1, static_cast<uint8_t>(suffix.front())) : "";
   }
+  std::string_view get_conditions() const {
+    return header_.has_conditions != 0 ? ByteReader(skip_origin()).read_string() : "";
+  }
   std::string_view get_properties() const {
-    return get_suffix().substr(header_.has_origin + get_origin().size());
+    ByteReader suffix(skip_origin());
+    if (header_.has_conditions != 0) suffix.read_string();
+    return suffix.get_remaining();
   }
 
  private:
   std::string_view get_suffix() const {
     return body_.substr(header_.edge_count * sizeof(EdgeRecord));
+  }
+  std::string_view skip_origin() const {
+    return get_suffix().substr(header_.has_origin + get_origin().size());
   }
 
   WriteHeader header_;

@@ -12,8 +12,7 @@ namespace hivegraph::kv {
 
 enum class CommandField : uint8_t {
   Properties,
-  Conditions,  // Reserved for those that apply must evaluate or keep, such as guards on other
-               // edges.
+  Conditions,  // Of an edge write. See graph/conditions.h.
   // These three are logged only while the change stream records.
   Origin,         // The name of the writer.
   PreviousValue,  // The properties that the write replaces, as the leader saw them.
@@ -24,6 +23,7 @@ enum class CommandField : uint8_t {
 // A view of the fields of one command.
 struct CommandFields {
   std::optional<std::string_view> properties;
+  std::string_view conditions;
   std::string_view origin;
   std::string_view previous_value;
   std::optional<uint64_t> wall_time_ms;
@@ -43,6 +43,9 @@ inline CommandFields parse_fields(std::string_view bytes) {
     switch (field) {
       case CommandField::Properties:
         fields.properties = value;
+        break;
+      case CommandField::Conditions:
+        fields.conditions = value;
         break;
       case CommandField::Origin:
         fields.origin = value;

@@ -10,6 +10,17 @@ function formatOptions(values) {
   );
 }
 
+/**
+ * @param {string} keyword
+ * @param {import("../types.js").Edge[]} edges
+ */
+function formatGuards(keyword, edges) {
+  return edges.flatMap((edge) => {
+    if (Array.isArray(edge) && edge.length === 3) return [keyword, ...edge];
+    throw new TypeError(`a guard must be [type, source, target], got ${String(edge)}`);
+  });
+}
+
 /** @implements {PublicClient} */
 export class Client {
   #dispatcher;
@@ -31,14 +42,19 @@ export class Client {
   }
 
   /** @type {PublicClient["addEdge"]} */
-  async addEdge(type, source, target, { timeMs, properties } = {}) {
-    const options = formatOptions({ TIME: timeMs, PROPS: properties });
+  async addEdge(type, source, target, addOptions = {}) {
+    const { timeMs, properties, nx, xx, maxDegree, ifEdges = [], unlessEdges = [] } = addOptions;
+    const options = formatOptions({ TIME: timeMs, PROPS: properties, MAXDEGREE: maxDegree });
+    if (nx) options.push("NX");
+    if (xx) options.push("XX");
+    options.push(...formatGuards("IF", ifEdges), ...formatGuards("UNLESS", unlessEdges));
     return (await this.execute("EDGE.ADD", type, source, target, ...options)) === 1;
   }
 
   /** @type {PublicClient["removeEdge"]} */
-  async removeEdge(type, source, target) {
-    return (await this.execute("EDGE.REMOVE", type, source, target)) === 1;
+  async removeEdge(type, source, target, { ifTimeMs } = {}) {
+    const options = formatOptions({ IFTIME: ifTimeMs });
+    return (await this.execute("EDGE.REMOVE", type, source, target, ...options)) === 1;
   }
 
   /** @type {PublicClient["getDegree"]} */

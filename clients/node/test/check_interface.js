@@ -35,6 +35,19 @@ assert.deepEqual(await client.executeBuffer("EDGE.GET", type, followers[1], hub)
 assert.equal(await client.removeEdge(type, followers[1], hub), true);
 assert.equal(await client.removeEdge(type, followers[1], hub), false);
 
+const expectRejection = (write, message) => assert.rejects(write, { code: "REJECTED", message });
+const guards = [[type, 50, hub]];
+await expectRejection(client.addEdge(type, 50, hub, { xx: true }), /XX/);
+await expectRejection(client.addEdge(type, 50, 51, { ifEdges: guards }), /IF /);
+assert.equal(await client.addEdge(type, 50, hub, { timeMs: 0, maxDegree: 1 }), true);
+assert.equal(await client.addEdge(type, 50, hub, { properties, nx: true }), false);
+assert.deepEqual(await client.execute("EDGE.GET", type, 50, hub), [0, ""]);
+await expectRejection(client.addEdge(type, 50, 51, { unlessEdges: guards }), /UNLESS/);
+await expectRejection(client.addEdge(type, 50, 51, { maxDegree: 0 }), /MAXDEGREE/);
+await assert.rejects(client.addEdge(type, 50, 51, { unlessEdges: guards[0] }), TypeError);
+await expectRejection(client.removeEdge(type, 50, hub, { ifTimeMs: 1 }), /IFTIME/);
+assert.equal(await client.removeEdge(type, 50, hub, { ifTimeMs: 0 }), true);
+
 for (const vertex of [2 ** 53, 1.5, undefined, null]) {
   await assert.rejects(client.addEdge(type, vertex, 1), TypeError);
 }

@@ -1,6 +1,6 @@
 """A Hivegraph client with routing, failover and write deadlines. See docs/clients.md."""
 
-from hivegraph.client import Client, Direction, Page
+from hivegraph.client import Client, Direction, Edge, Page
 from hivegraph.commands import Argument, Command
 from hivegraph.connection import WRITE_TIMEOUT_SECONDS
 from hivegraph.errors import Error, ErrorCode
@@ -12,6 +12,7 @@ __all__ = [
     "Client",
     "Command",
     "Direction",
+    "Edge",
     "Error",
     "ErrorCode",
     "Page",

@@ -20,6 +20,7 @@ RECONNECT_DELAY_SECONDS = 0.1
 MAX_BATCH_SIZE = 1000
 
 Direction = Literal["OUT", "IN"]
+Edge = tuple[str, int, int]  # Type, source and target.
 
 
 class Page(NamedTuple):
@@ -114,14 +115,26 @@ class Client:
         *,
         time_ms: int | None = None,
         properties: bytes | str | None = None,
+        nx: bool = False,
+        xx: bool = False,
+        max_degree: int | None = None,
+        if_edges: Iterable[Edge] = (),
+        unless_edges: Iterable[Edge] = (),
     ) -> bool:
-        """Returns whether the edge is new."""
-        options = format_options(TIME=time_ms, PROPS=properties)
+        """Returns whether the edge is new. A false condition raises Error with REJECTED."""
+        options = format_options(TIME=time_ms, PROPS=properties, MAXDEGREE=max_degree)
+        options += [keyword for keyword, is_set in (("NX", nx), ("XX", xx)) if is_set]
+        for keyword, guards in (("IF", if_edges), ("UNLESS", unless_edges)):
+            for guard_type, guard_source, guard_target in guards:
+                options += [keyword, guard_type, guard_source, guard_target]
         return bool(self.execute("EDGE.ADD", edge_type, source, target, *options))
 
-    def remove_edge(self, edge_type: str, source: int, target: int) -> bool:
-        """Returns whether the edge existed."""
-        return bool(self.execute("EDGE.REMOVE", edge_type, source, target))
+    def remove_edge(
+        self, edge_type: str, source: int, target: int, *, if_time_ms: int | None = None
+    ) -> bool:
+        """Returns whether the edge existed. A false condition raises Error with REJECTED."""
+        options = format_options(IFTIME=if_time_ms)
+        return bool(self.execute("EDGE.REMOVE", edge_type, source, target, *options))
 
     def get_degree(
         self,

@@ -144,6 +144,10 @@ void EdgeWriter::record_reply(const Request& request,
       round.has_progress = true;
       continue;
     }
+    if (const std::optional<size_t> condition_index = parse_rejection(outcome)) {
+      round.error = create_rejection_error(*condition_index);
+      continue;
+    }
     if (outcome == Outcome::Refused) round.error = create_refusal_error();
     round.has_busy_edge |= outcome == Outcome::Busy;
     operation.remaining.push_back(request.records[index]);

@@ -33,6 +33,16 @@ ResultCallback<T> discard_value(Callback<const absl::Status&> on_done) {
   };
 }
 
+// Returns what follows the record of a WriteCommand with conditions.
+std::string format_conditional_suffix(const WriteConditions& conditions,
+                                      std::string_view properties) {
+  ByteBuffer encoded;
+  append_conditions(conditions, encoded);
+  ByteBuffer suffix;
+  suffix.append_string(encoded.view());
+  return std::string(suffix.view()).append(properties);
+}
+
 // Validates the arguments of each operation and passes it to its component.
 class ReactorService final : public GraphService {
  public:
@@ -49,11 +59,7 @@ class ReactorService final : public GraphService {
   void add_edge(const EdgeId& edge, uint64_t time_ms, std::optional<std::string_view> properties,
                 const kv::WriteOptions& options, ResultCallback<bool> on_done) override {
     const std::string_view bytes = properties.value_or("");
-    if (!validate_argument("time_ms", time_ms, 0, max_time_ms, on_done) ||
-        !validate_argument("properties size", bytes.size(), 0, max_properties_size_bytes,
-                           on_done)) {
-      return;
-    }
+    if (!validate_add(time_ms, bytes, on_done)) return;
     write_edge({.is_add = 1, .has_properties = static_cast<uint8_t>(properties.has_value())}, edge,
                time_ms, bytes, options, std::move(on_done));
   }
@@ -61,6 +67,31 @@ class ReactorService final : public GraphService {
   void remove_edge(const EdgeId& edge, const kv::WriteOptions& options,
                    ResultCallback<bool> on_done) override {
     write_edge({.is_add = 0}, edge, /*time_ms=*/0, {}, options, std::move(on_done));
+  }
+
+  void add_edge_if(const EdgeId& edge, uint64_t time_ms, std::optional<std::string_view> properties,
+                   const WriteConditions& conditions, const kv::WriteOptions& options,
+                   ResultCallback<bool> on_done) override {
+    const std::string_view bytes = properties.value_or("");
+    if (!validate_add(time_ms, bytes, on_done) ||
+        !validate_argument("guard count", conditions.guards.size(), 0, max_guard_count, on_done) ||
+        !validate_argument("max_degree", conditions.max_degree.value_or(0), 0, max_degree_limit,
+                           on_done)) {
+      return;
+    }
+    write_edge({.is_add = 1,
+                .has_properties = static_cast<uint8_t>(properties.has_value()),
+                .has_conditions = 1},
+               edge, time_ms, format_conditional_suffix(conditions, bytes), options,
+               std::move(on_done));
+  }
+
+  void remove_edge_if(const EdgeId& edge, uint64_t expected_time_ms,
+                      const kv::WriteOptions& options, ResultCallback<bool> on_done) override {
+    if (!validate_argument("expected_time_ms", expected_time_ms, 0, max_time_ms, on_done)) return;
+    write_edge({.is_add = 0, .has_conditions = 1}, edge, expected_time_ms,
+               format_conditional_suffix({.edge = EdgeCondition::SameTime}, {}), options,
+               std::move(on_done));
   }
 
   void repair_edge(const EdgeId& edge, uint64_t time_ms, RepairAction action,
@@ -299,6 +330,12 @@ class ReactorService final : public GraphService {
     pages_.read_page({edge.get_reverse_list(), {link, link}, 1},
                      deadline.get_time(context_.reactor.get_time(), context_.endpoint),
                      std::move(on_page));
+  }
+
+  bool validate_add(uint64_t time_ms, std::string_view properties, ResultCallback<bool>& on_done) {
+    return validate_argument("time_ms", time_ms, 0, max_time_ms, on_done) &&
+           validate_argument("properties size", properties.size(), 0, max_properties_size_bytes,
+                             on_done);
   }
 
   void sample_write(const EdgeId& edge) {

@@ -16,6 +16,17 @@ Outcome get_fence_reply(Outcome recorded) {
   return recorded == Outcome::Aborted ? Outcome::Refused : Outcome::Applied;
 }
 
+EdgeCondition get_edge_condition(const kv::CommandFields& fields) {
+  return fields.conditions.empty() ? EdgeCondition::None : parse_conditions(fields.conditions).edge;
+}
+
+bool satisfies_condition(const BeginEdge& edge, EdgeCondition condition) {
+  if (condition == EdgeCondition::None || condition == EdgeCondition::Absent) return true;
+  return edge.observation.is_present != 0 &&
+         (condition == EdgeCondition::Present ||
+          edge.observation.stored_time_ms == edge.record.time_ms);
+}
+
 }  // namespace
 
 CommandApplier::CommandApplier(ShardState& state, ClusterTime expiry_watermark,
@@ -114,6 +125,11 @@ Outcome CommandApplier::begin_write(const BeginHeader& header, const BeginEdge& 
       state_.loss_set.refuses_write(id, edge.record.time_ms, SectionKind::Index)) {
     return Outcome::Refused;
   }
+  if (!satisfies_condition(edge, get_edge_condition(fields))) [[unlikely]] {
+    // A duplicate must not apply later. Its sender then evaluates the condition in a new request.
+    state_.outcomes.record_command_outcome(request, Outcome::Aborted);
+    return make_rejection(edge_condition_index);
+  }
   const Outcome outcome = decide_write(header.operation, edge.observation, fields,
                                        {.edge = id,
                                         .version = get_version_after(expiry_watermark_),
@@ -141,13 +157,18 @@ Outcome CommandApplier::decide_write(EdgeOperation operation, const EdgeObservat
     intent.is_add = has_same_time;
   } else if (operation == Add || operation == RepairAdd) {
     if (is_present) {
-      if (properties) store_properties(intent.edge, *properties);
-      if (properties && fields.wall_time_ms) {
+      if (!properties || get_edge_condition(fields) == EdgeCondition::Absent) {
+        return Outcome::Unchanged;
+      }
+      store_properties(intent.edge, *properties);
+      if (fields.wall_time_ms) {
         state_.changes.record_update(intent.edge, observation.stored_time_ms, fields);
       }
       return Outcome::Unchanged;
     }
     intent.is_add = true;
+    intent.needs_check =
+        !fields.conditions.empty() && parse_conditions(fields.conditions).needs_check();
     intent.has_properties = !properties.value_or("").empty();
   } else {
     if (operation == Remove ? !is_present : !has_same_time) return Outcome::Unchanged;
@@ -237,8 +258,9 @@ Outcome CommandApplier::prepare_link(const PrepareHeader& header, const StepEdge
   const OutcomeKey fence = get_fence_key(header, record);
   if (const auto recorded = state_.outcomes.find_outcome(fence)) return get_fence_reply(*recorded);
   if (header.expiry < expiry_watermark_) return Outcome::Expired;
-  if (header.flags.is_client_write() &&
-      state_.loss_set.refuses_write(id, record.time_ms, SectionKind::Forward, header.version)) {
+  if (header.flags.is_veto != 0 ||
+      (header.flags.is_client_write() &&
+       state_.loss_set.refuses_write(id, record.time_ms, SectionKind::Forward, header.version))) {
     return refuse_step(fence);
   }
   if (state_.seals.is_sealed(section)) return Outcome::Busy;
@@ -297,8 +319,8 @@ Outcome CommandApplier::finalize_version(const FinalizeHeader& header, const Ste
     write_records(*intent, intent->records, edge.is_indexed != 0, !intent->is_add);
     if (!intent->is_add) ++state_.undone_removal_count;
   }
-  // After these three decisions both links have a fence for this version, so later versions need
-  // not exceed its expiry.
+  // After these three decisions both links have a fence for this version, or no step of it was ever
+  // sent, so later versions need not exceed its expiry.
   Outcome outcome = Outcome::Aborted;
   if (header.decision == Decision::Confirm) outcome = Outcome::Applied;
   if (header.decision == Decision::CancelRestore) outcome = Outcome::Unchanged;

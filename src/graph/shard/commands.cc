@@ -23,6 +23,9 @@ void append_begin(const WriteCommand& command, bool is_retry, ByteBuffer& output
   for (size_t index = 0; index < request.edge_count; ++index) {
     output.append_value(BeginEdge{command.get_record(index)});
   }
+  if (request.has_conditions != 0) {
+    kv::append_field(output, kv::CommandField::Conditions, command.get_conditions());
+  }
   const std::string_view properties = command.get_properties();
   if (request.is_repair == 0 && (request.has_properties != 0 || !properties.empty())) {
     kv::append_field(output, kv::CommandField::Properties, properties);
@@ -30,8 +33,8 @@ void append_begin(const WriteCommand& command, bool is_retry, ByteBuffer& output
 }
 
 void append_step_header(const WriteHeader& request, ByteBuffer& output) {
-  const WriteFlags flags{request.is_add, request.is_repair, request.is_restore,
-                         request.overrides_loss};
+  const WriteFlags flags{request.is_add,         request.is_repair, request.is_restore,
+                         request.overrides_loss, /*is_traced=*/0,   request.is_veto};
   const auto append_commit = [&](CommitMode mode) {
     output.append_value(CommitHeader{CommandKind::Commit, flags, request.type, request.edge_count,
                                      mode, request.version, request.expiry});

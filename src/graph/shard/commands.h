@@ -79,7 +79,8 @@ struct WriteFlags {
   uint8_t is_restore : 1 = 0;
   uint8_t overrides_loss : 1 = 0;
   uint8_t is_traced : 1 = 0;  // Reserved.
-  uint8_t reserved : 3 = 0;
+  uint8_t is_veto : 1 = 0;    // Only for a Prepare. See WriteHeader.
+  uint8_t reserved : 2 = 0;
 
   // A range with an unrepaired loss refuses no write of a repair.
   bool is_client_write() const { return is_repair == 0 && is_restore == 0 && overrides_loss == 0; }

@@ -44,6 +44,17 @@ TEST(CommandsTest, BeginHasItsStoredBytes) {
   expect_bytes(view_bytes(BeginHeader{.is_partial = 1, .is_traced = 1}).substr(0, 2), "00 60");
 }
 
+TEST(CommandsTest, ConditionsAndVetoHaveTheirStoredBytes) {
+  ByteBuffer suffix;
+  suffix.append_string("c");
+  suffix.append("p");
+  expect_bytes(format_command({.is_add = 1, .has_conditions = 1}, suffix.view())
+                   .substr(BeginCommand::get_edge_offset(1)),
+               "01 01000000 63 00 01000000 70");
+  expect_bytes(format_command({.step = WriteStep::Prepare, .is_add = 1, .is_veto = 1}),
+               "01 21 0700 01000000" + step_suffix);
+}
+
 TEST(CommandsTest, EachRequestOfABeginHasItsOperation) {
   expect_bytes(format_command({}).substr(0, 2), "00 11");
   expect_bytes(format_command({.is_add = 1, .is_repair = 1}).substr(0, 2), "00 12");

@@ -29,18 +29,20 @@ WriteHeader make_step_header(WriteStep step, const Intent& intent, size_t edge_c
           .is_repair = static_cast<uint8_t>(intent.is_repair),
           .is_restore = static_cast<uint8_t>(intent.is_restore),
           .overrides_loss = static_cast<uint8_t>(intent.overrides_loss),
+          .is_veto = static_cast<uint8_t>(step == WriteStep::Prepare && !intent.may_commit()),
           .type = intent.edge.type,
           .edge_count = static_cast<uint32_t>(edge_count),
           .version = intent.version,
           .expiry = intent.request.expiry};
 }
 
-// A write must not commit before its forward link is known to hold the intent.
+// A write must not commit before its forward link is known to hold the intent. A veto fences that
+// link first too, or else a delayed Prepare could overwrite the link of a later write.
 WriteStep choose_retry_step(const Intent& intent, ClusterTime now) {
   if (intent.phase == IntentPhase::Overdue && intent.requested_step != WriteStep::Prepare) {
     return intent.requested_step;
   }
-  if (intent.is_prepared) return WriteStep::Commit;
+  if (intent.is_prepared) return intent.may_commit() ? WriteStep::Commit : WriteStep::Veto;
   return intent.request.expiry < now ? WriteStep::Query : WriteStep::Prepare;
 }
 
@@ -330,6 +332,12 @@ bool Coordinator::refuse_if_stalled(const kv::Request& request) {
   for (size_t index = 0; index < header.edge_count; ++index) {
     longest = std::max(longest, find_stall_duration(header, command.get_record(index)));
   }
+  if (header.has_conditions != 0) {
+    for (const Guard& guard : parse_conditions(command.get_conditions()).guards) {
+      const Key key = get_edge_key(guard.edge, /*time_ms=*/0, SectionKind::Index);
+      longest = std::max(longest, context_.stalls.find_stall_duration(key));
+    }
+  }
   if (!longest) return false;
   if (*longest < unreachable_timeout) {
     send_stalled_reply(request);
@@ -441,8 +449,30 @@ void Coordinator::finish_begin(std::string_view command, const kv::Responder* re
     intent->reply_index = reply_index++;
     (intent->is_prepared ? prepared : unprepared).push_back(intent);
   }
+  if (intents.front()->needs_check) [[unlikely]] {
+    // Without a responder, another leader has proposed the command, and can have checked it.
+    return responder != nullptr ? start_check(*intents.front(), command) : schedule_retry();
+  }
   send_step(WriteStep::Commit, prepared);
   send_step(WriteStep::Prepare, unprepared);
+}
+
+void Coordinator::start_check(Intent& intent, std::string_view command) {
+  if (!checker_) {
+    checker_ = std::make_unique<ConditionChecker>(
+        context_, [this](IntentId id, Outcome result) { finish_check(id, result); });
+  }
+  intent.phase = IntentPhase::Checking;
+  const kv::CommandFields fields = kv::parse_fields(BeginCommand(command).get_fields());
+  checker_->start_check(intent, parse_conditions(fields.conditions));
+}
+
+void Coordinator::finish_check(IntentId id, Outcome result) {
+  Intent* intent = state_.intents.find_intent(id);
+  if (intent == nullptr) return;
+  intent->check_result = result;
+  if (result != Outcome::Applied) return propose_local_outcome(*intent, WriteStep::Refuse);
+  send_step(intent->is_prepared ? WriteStep::Commit : WriteStep::Prepare, std::array{intent});
 }
 
 void Coordinator::report_outcome(Intent& intent, Outcome outcome) {
@@ -450,7 +480,7 @@ void Coordinator::report_outcome(Intent& intent, Outcome outcome) {
   if (outcome == Outcome::Aborted) ++context_.common.statistics.aborted_intent_count;
   if (!queued_writes_.empty()) release_writes(intent, outcome);
   if (reply == nullptr) return;
-  reply->outcomes[intent.reply_index] = outcome;
+  reply->outcomes[intent.reply_index] = intent.may_commit() ? outcome : intent.check_result;
   if (--reply->pending_count > 0) return;
   reply->responder.trace.append_response(context_.common.reactor.get_time(),
                                          trace::Stage::SecondHop);

@@ -6,6 +6,7 @@
 #include <span>
 
 #include "base/inlined_queue.h"
+#include "graph/shard/condition_checker.h"
 #include "graph/shard/leader_context.h"
 #include "graph/shard/shard_state.h"
 #include "graph/shard/write_observer.h"
@@ -64,6 +65,8 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
 
   void finish_begin(std::string_view command, const kv::Responder* responder,
                     const Outcomes& outcomes, const IntentList& intents);
+  void start_check(Intent& intent, std::string_view command);
+  void finish_check(IntentId id, Outcome result);
   // Replies once the presence of each link has replaced its Expired outcome.
   void defer_expired_commit(std::string command, const kv::Responder& responder, Outcomes outcomes);
 
@@ -123,6 +126,7 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
   InlinedQueue<DirectReply, 2> direct_replies_;  // Of proposed commits, in their order.
   std::unique_ptr<Timer> retry_timer_;
   std::unique_ptr<Timer> expiry_timer_;
+  std::unique_ptr<ConditionChecker> checker_;  // Null before the first check.
 };
 
 }  // namespace hivegraph::graph

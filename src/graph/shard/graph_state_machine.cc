@@ -159,6 +159,7 @@ void GraphStateMachine::start_serving() {
   sealer_ = std::make_unique<Sealer>(state_, context_->common, *coordinator_);
   gap_tracker_ = std::make_unique<GapTracker>(context_->common);
   vertex_scanner_ = std::make_unique<VertexScanner>(state_);
+  condition_reader_ = std::make_unique<ConditionReader>(state_);
   split_policy_.start_serving(context_->common.router);
 }
 
@@ -169,6 +170,7 @@ void GraphStateMachine::stop_serving() {
   coordinator_->discard_replies();
   coordinator_.reset();
   vertex_scanner_.reset();
+  condition_reader_.reset();
   loss_recorder_.reset();
   split_policy_.stop_serving();
 }
@@ -177,6 +179,8 @@ kv::Progress GraphStateMachine::execute_read(const kv::Request& request) {
   if (kv::is_change_message(request.payload)) return state_.changes.execute_read(request);
   const auto kind = load_value<ReadKind>(request.payload.data());
   if (kind == ReadKind::Losses) return loss_recorder_->read_losses(request);
+  if (kind == ReadKind::CheckGuard) return condition_reader_->check_guard(request);
+  if (kind == ReadKind::CountIndex) return condition_reader_->count_index(request);
   if (kind == ReadKind::Vertices) {
     vertex_scanner_->start_scan(request);
     return kv::Progress::Done;

@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 
+#include "graph/shard/condition_reader.h"
 #include "graph/shard/coordinator.h"
 #include "graph/shard/gap_tracker.h"
 #include "graph/shard/loss_recorder.h"
@@ -64,6 +65,7 @@ class GraphStateMachine final : public kv::StateMachine {
   std::unique_ptr<Sealer> sealer_;
   std::unique_ptr<GapTracker> gap_tracker_;
   std::unique_ptr<VertexScanner> vertex_scanner_;
+  std::unique_ptr<ConditionReader> condition_reader_;
 };
 
 }  // namespace hivegraph::graph

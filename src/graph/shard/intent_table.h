@@ -39,6 +39,7 @@ struct IntentRecord {
   // Set on the index entry if the change stream will record the write. See ShardChanges.
   uint64_t change_version = 0;
   std::shared_ptr<const std::string> change_details;
+  bool needs_check = false;  // It must not commit before it has passed; see ConditionChecker.
 
   Link get_link() const { return {time_ms, edge.target}; }
   Key get_key(SectionKind kind) const { return get_edge_key(edge, time_ms, kind); }
@@ -46,6 +47,7 @@ struct IntentRecord {
 
 enum class IntentPhase : uint8_t {
   New,         // Another shard coordinates the write and is expected to report its outcome.
+  Checking,    // The serving leader is evaluating its conditions.
   Idle,        // The next retry sends a request.
   Requested,   // A request is in flight.
   Overdue,     // The same, and the next retry repeats it once.
@@ -68,10 +70,13 @@ struct Intent : IntentRecord {
   IntentPhase phase = IntentPhase::New;
   WriteStep requested_step{};
   bool is_undo_proposed = false;  // The serving leader has proposed a decision that undoes it.
+  Outcome check_result = Outcome::Pending;  // Unless this replica has completed its check.
   uint32_t reply_index = 0;
   PendingReply* reply = nullptr;
   MonotonicTime request_time;  // Of the request in flight, or the maximum if it is a repetition.
   std::array<ChainLink, 3> chain_links;  // Private to IntentTable.
+
+  bool may_commit() const { return !needs_check || check_result == Outcome::Applied; }
 };
 
 // The intents of one shard. An edge has at most one on its index entry and one on each link.

@@ -287,13 +287,22 @@ ReadResult ReadExecutor::describe_part(const SectionRows& list) {
   if (!link_count || !samples) return ReadResult::NeedsLoad;
   const kv::ShardDescriptor& descriptor = state_.shard.get_descriptor();
   PartDescription description{{descriptor.id, *link_count, local_node_}};
+  // This read awaits no intent, but must not show a link that can still be rejected.
+  state_.intents.visit_list_intents(request_.type, request_.vertex, [&](const Intent& intent) {
+    if (request_.direction == Direction::Out && !intent.may_commit() && is_undecided(intent) &&
+        intent.records.link && request_.range.contains(intent.get_link())) {
+      --description.sub_partition.link_count;
+    }
+  });
   for (const raft::Member& member : descriptor.configuration.members) {
     if (member.role == raft::MemberRole::Learner) continue;
     description.sub_partition.replicas.push_back(member.peer.node);
   }
   description.samples.push_back({request_.range.newest, 0});
   for (const auto& [bound, newer_link_count] : *samples) {
-    if (newer_link_count < *link_count) description.samples.push_back({bound, newer_link_count});
+    if (newer_link_count < description.sub_partition.link_count) {
+      description.samples.push_back({bound, newer_link_count});
+    }
   }
   const std::string body = encode(description);
   store_bytes(allocate_reply(find_next_part(list), body.size()), body);

@@ -40,6 +40,7 @@ SyntaxNode parse_alternatives(std::string_view& text) {
       if (consume_prefix(text, "[")) {
         sequence.push_back(parse_alternatives(text));
         sequence.back().is_optional = consume_prefix(text, "]");
+        sequence.back().is_repeated |= consume_prefix(text, "...");
       } else {
         sequence.push_back(parse_word(text));
       }

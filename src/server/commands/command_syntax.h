@@ -16,8 +16,8 @@ struct SyntaxNode {
 };
 
 // Words are separated by spaces. A word in upper case is a keyword, `A|B` is one of those keywords,
-// and `name...` repeats. Brackets enclose an optional part, and ` | ` separates its alternatives or
-// those of the whole syntax. The result refers to `syntax`.
+// and `name...` or `[part]...` repeats. Brackets enclose an optional part, and ` | ` separates its
+// alternatives or those of the whole syntax. The result refers to `syntax`.
 std::vector<SyntaxNode> parse_syntax(std::string_view syntax);
 
 }  // namespace hivegraph::server

@@ -13,11 +13,12 @@ constexpr CommandSpec commands[] = {
      {3, "type OUT|IN vertex [LIMIT n] [CURSOR cursor] [SINCE ms] [UNTIL ms] [ASC] [WITHTIMES]"
       " [WITHPROPS] [PACKED] [ALLLINKS]",
       "Returns the next cursor and one page of a list, newest first."}},
-    {"EDGE.ADD", 3, 12, Role::Write, Keyed, add_edge,
-     {2, "type source target [TIME ms] [PROPS bytes] [DEADLINE unix_ms] [ALLOWFUTURE]",
+    {"EDGE.ADD", 3, max_argument_count, Role::Write, Keyed, add_edge,
+     {2, "type source target [TIME ms] [PROPS bytes] [DEADLINE unix_ms] [ALLOWFUTURE] [NX|XX]"
+      " [MAXDEGREE n] [IF|UNLESS type source target]...",
       "Adds an edge. Returns 1 if it was created, or 0 if it existed."}},
-    {"EDGE.REMOVE", 3, 7, Role::Write, Keyed, remove_edge,
-     {2, "type source target [DEADLINE unix_ms]",
+    {"EDGE.REMOVE", 3, 11, Role::Write, Keyed, remove_edge,
+     {2, "type source target [IFTIME ms] [DEADLINE unix_ms]",
       "Removes an edge. Returns 1 if it existed, else 0."}},
     {"EDGE.GET", 3, 3, Role::Read, Keyed, get_edge,
      {2, "type source target", "Returns the time and properties of an edge, or null."}},

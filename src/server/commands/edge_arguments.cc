@@ -26,6 +26,13 @@ uint64_t hash_edge(const EdgeName& edge) {
   return hash_resource(edge.type, {edge.source, edge.target}, 2);
 }
 
+std::array<Claim, 3> get_write_claims(const EdgeName& edge, ClaimMode forward_list_mode,
+                                      bool is_reorderable) {
+  return {{{hash_edge(edge), ClaimMode::Exclusive},
+           {hash_list({edge.type, Direction::Out, edge.source}), forward_list_mode, is_reorderable},
+           {hash_list({edge.type, Direction::In, edge.target}), ClaimMode::Write, is_reorderable}}};
+}
+
 // The type may have been created through another node, so the view is refreshed once.
 [[gnu::cold]] void handle_unknown_type(Request& request, std::string_view name) {
   if (!require_cluster(request)) return;
@@ -43,7 +50,7 @@ uint64_t hash_edge(const EdgeName& edge) {
 }
 
 std::optional<graph::EdgeId> claim_edge(Request& request, const ArgumentReader& arguments,
-                                        const EdgeName& edge, std::initializer_list<Claim> claims) {
+                                        const EdgeName& edge, std::span<const Claim> claims) {
   if (!arguments.ok() || !request.acquire_claims(claims)) return std::nullopt;
   const auto type = resolve_type(request, arguments, edge.type);
   if (!type) return std::nullopt;
@@ -116,16 +123,26 @@ std::optional<graph::EdgeType> resolve_type(Request& request, const ArgumentRead
 
 std::optional<graph::EdgeId> claim_edge_for_write(Request& request, const ArgumentReader& arguments,
                                                   const EdgeName& edge, bool is_reorderable) {
-  return claim_edge(
-      request, arguments, edge,
-      {{hash_edge(edge), ClaimMode::Exclusive},
-       {hash_list({edge.type, Direction::Out, edge.source}), ClaimMode::Write, is_reorderable},
-       {hash_list({edge.type, Direction::In, edge.target}), ClaimMode::Write, is_reorderable}});
+  return claim_edge(request, arguments, edge,
+                    get_write_claims(edge, ClaimMode::Write, is_reorderable));
+}
+
+// No page overtakes such a write, because a rejection does not tell the state of its edge.
+std::optional<graph::EdgeId> claim_edge_for_conditional_write(Request& request,
+                                                              const ArgumentReader& arguments,
+                                                              const EdgeName& edge,
+                                                              std::span<const EdgeName> guards,
+                                                              bool reads_degree) {
+  const std::array own_claims = get_write_claims(
+      edge, reads_degree ? ClaimMode::Exclusive : ClaimMode::Write, /*is_reorderable=*/false);
+  std::vector<Claim> claims(own_claims.begin(), own_claims.end());
+  for (const EdgeName& guard : guards) claims.push_back({hash_edge(guard), ClaimMode::Read});
+  return claim_edge(request, arguments, edge, claims);
 }
 
 std::optional<graph::EdgeId> claim_edge_for_read(Request& request, const ArgumentReader& arguments,
                                                  const EdgeName& edge) {
-  return claim_edge(request, arguments, edge, {{hash_edge(edge), ClaimMode::Read}});
+  return claim_edge(request, arguments, edge, std::array{Claim{hash_edge(edge), ClaimMode::Read}});
 }
 
 std::optional<graph::ListId> claim_list_for_read(Request& request, const ArgumentReader& arguments,

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <optional>
+#include <span>
 
 #include "graph/types.h"
 #include "server/frontend/request.h"
@@ -13,6 +14,8 @@ struct EdgeName {
   std::string_view type;
   graph::VertexId source{};
   graph::VertexId target{};
+
+  bool operator==(const EdgeName&) const = default;
 };
 
 struct ListName {
@@ -38,6 +41,12 @@ std::optional<graph::EdgeType> resolve_type(Request& request, const ArgumentRead
 std::optional<graph::EdgeId> claim_edge_for_write(Request& request, const ArgumentReader& arguments,
                                                   const EdgeName& edge,
                                                   bool is_reorderable = false);
+// `guards` must differ from `edge` and from each other.
+std::optional<graph::EdgeId> claim_edge_for_conditional_write(Request& request,
+                                                              const ArgumentReader& arguments,
+                                                              const EdgeName& edge,
+                                                              std::span<const EdgeName> guards,
+                                                              bool reads_degree);
 std::optional<graph::EdgeId> claim_edge_for_read(Request& request, const ArgumentReader& arguments,
                                                  const EdgeName& edge);
 std::optional<graph::ListId> claim_list_for_read(Request& request, const ArgumentReader& arguments,

@@ -5,6 +5,7 @@
 #include "server/commands/destination_admission.h"
 #include "server/commands/edge_arguments.h"
 #include "server/commands/overtaking_pages.h"
+#include "server/commands/write_conditions.h"
 #include "server/services.h"
 
 namespace hivegraph::server {
@@ -61,6 +62,7 @@ void add_edge(Request& request, ArgumentReader& arguments) {
   uint64_t max_time_ms = now_ms + max_time_lead_ms;
   ClientDeadline client_deadline;
   std::optional<std::string_view> properties;
+  ConditionOptions conditions;
   while (!arguments.empty()) {
     if (arguments.consume_keyword("TIME")) {
       time_ms = arguments.read_integer("TIME");
@@ -68,7 +70,8 @@ void add_edge(Request& request, ArgumentReader& arguments) {
       properties = arguments.read_string("PROPS");
     } else if (arguments.consume_keyword("ALLOWFUTURE")) {
       max_time_ms = max_future_time_ms;
-    } else if (!client_deadline.consume_option(arguments)) {
+    } else if (!client_deadline.consume_option(arguments) &&
+               !conditions.consume_add_option(arguments, name)) {
       arguments.reject_option();
     }
   }
@@ -78,24 +81,41 @@ void add_edge(Request& request, ArgumentReader& arguments) {
     arguments.set_error(fmt::format("PROPS must be at most {} bytes, got {}",
                                     graph::max_properties_size_bytes, properties->size()));
   }
-  const auto edge = claim_edge_for_write(request, arguments, name, /*is_reorderable=*/true);
+  const auto edge = conditions.claim_edges(request, arguments, name);
   if (!edge || !admit_edge_write(request, *edge, time_ms)) return;
-  if (const auto deadline = client_deadline.limit_request(request)) {
-    request.get_services().graph.add_edge(*edge, time_ms, properties, *deadline,
-                                          make_write_completion(request, {*edge, time_ms}));
+  const auto deadline = client_deadline.limit_request(request);
+  if (!deadline) return;
+  graph::GraphService& graph = request.get_services().graph;
+  if (conditions.empty()) [[likely]] {
+    graph.add_edge(*edge, time_ms, properties, *deadline,
+                   make_write_completion(request, {*edge, time_ms}));
+  } else {
+    graph.add_edge_if(*edge, time_ms, properties, conditions.get_conditions(), *deadline,
+                      conditions.make_completion(request));
   }
 }
 
 void remove_edge(Request& request, ArgumentReader& arguments) {
   const EdgeName name = read_edge_name(arguments);
   ClientDeadline client_deadline;
-  client_deadline.read_options(arguments);
-  const auto edge = claim_edge_for_write(request, arguments, name, /*is_reorderable=*/true);
+  ConditionOptions conditions;
+  while (!arguments.empty()) {
+    if (!client_deadline.consume_option(arguments) &&
+        !conditions.consume_remove_option(arguments)) {
+      arguments.reject_option();
+    }
+  }
+  const auto edge = conditions.claim_edges(request, arguments, name);
   // Only the shard knows the time, which selects the sub-partition of a split list.
   if (!edge || !admit_edge_write(request, *edge, get_wall_time_ms(request))) return;
-  if (const auto deadline = client_deadline.limit_request(request)) {
-    request.get_services().graph.remove_edge(*edge, *deadline,
-                                             make_write_completion(request, {*edge, std::nullopt}));
+  const auto deadline = client_deadline.limit_request(request);
+  if (!deadline) return;
+  graph::GraphService& graph = request.get_services().graph;
+  if (conditions.empty()) [[likely]] {
+    graph.remove_edge(*edge, *deadline, make_write_completion(request, {*edge, std::nullopt}));
+  } else {
+    graph.remove_edge_if(*edge, conditions.get_expected_time_ms(), *deadline,
+                         conditions.make_completion(request));
   }
 }
 

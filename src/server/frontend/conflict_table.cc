@@ -1,5 +1,6 @@
 #include "server/frontend/conflict_table.h"
 
+#include <algorithm>
 #include <span>
 #include <utility>
 
@@ -22,13 +23,17 @@ bool ConflictTable::Slot::try_grant(ClaimMode requested_mode) {
   return true;
 }
 
-bool ConflictTable::acquire_claims(ClaimSet& owner, uint64_t scope,
-                                   std::initializer_list<Claim> claims) {
+bool ConflictTable::acquire_claims(ClaimSet& owner, uint64_t scope, std::span<const Claim> claims) {
   if (resource_count_ > slots_.size() / 3) resize_slots(slots_.size() * 2);
   for (const Claim& claim : claims) {
     const uint64_t resource =
         (claim.resource ^ (scope * golden_ratio)) & ((uint64_t{1} << resource_bit_count) - 1);
-    owner.resources_.at(owner.resource_count_++) = resource;
+    if (owner.resource_count_ < owner.resources_.size()) [[likely]] {
+      owner.resources_.at(owner.resource_count_++) = resource;
+    } else {
+      owner.has_extra_resources_ = true;
+      extra_resources_[&owner].push_back(resource);
+    }
     Slot& slot = find_slot(resource);
     if (slot.holder_count == 0) {
       slot = {.resource = resource, .holder_count = 1, .mode = claim.mode};
@@ -50,12 +55,16 @@ void ConflictTable::prefetch_claims(const ClaimSet& owner) const {
 
 void ConflictTable::release_claims(ClaimSet& owner, std::vector<ClaimSet*>& unblocked) {
   overtaken_writes_.remove_request(owner);
-  const size_t count = std::exchange(owner.resource_count_, 0);
-  for (const uint64_t resource : std::span(owner.resources_).first(count)) {
+  const auto release_resource = [&](uint64_t resource) {
     Slot& slot = find_slot(resource);
     --slot.holder_count;
     if (slot.has_waiters) grant_waiters(slot, unblocked);
     if (slot.holder_count == 0) erase_slot(&slot - slots_.data());
+  };
+  const size_t count = std::exchange(owner.resource_count_, 0);
+  std::ranges::for_each(std::span(owner.resources_).first(count), release_resource);
+  if (std::exchange(owner.has_extra_resources_, false)) [[unlikely]] {
+    std::ranges::for_each(extra_resources_.extract(&owner).mapped(), release_resource);
   }
   if (slots_.size() > min_slot_count && resource_count_ < slots_.size() / 16) {
     resize_slots(slots_.size() / 2);

@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <initializer_list>
 #include <list>
+#include <span>
 #include <vector>
 
 #include "server/frontend/overtaken_writes.h"
@@ -35,6 +36,7 @@ class ClaimSet {
 
   std::array<uint64_t, 3> resources_{};
   uint8_t resource_count_ = 0;
+  bool has_extra_resources_ = false;  // See ConflictTable::extra_resources_.
   uint8_t waiting_count_ = 0;
 };
 
@@ -47,8 +49,11 @@ class ClaimSet {
 // processor's cache: eight bytes for each claimed resource, with linear probing.
 class ConflictTable {
  public:
-  // Requests up to three claims, on distinct resources of `scope`. Returns whether all are granted.
-  bool acquire_claims(ClaimSet& owner, uint64_t scope, std::initializer_list<Claim> claims);
+  // Requests claims on distinct resources of `scope`. Returns whether all are granted.
+  bool acquire_claims(ClaimSet& owner, uint64_t scope, std::span<const Claim> claims);
+  bool acquire_claims(ClaimSet& owner, uint64_t scope, std::initializer_list<Claim> claims) {
+    return acquire_claims(owner, scope, std::span(claims));
+  }
 
   // Releases granted claims, and appends each set whose last claim is now granted to `unblocked`.
   void release_claims(ClaimSet& owner, std::vector<ClaimSet*>& unblocked);
@@ -90,6 +95,8 @@ class ConflictTable {
   std::vector<Slot> slots_ = std::vector<Slot>(min_slot_count);  // Its size is a power of two.
   size_t resource_count_ = 0;
   absl::flat_hash_map<uint64_t, std::list<Waiter>> waiters_;  // By resource.
+  // Those that do not fit into their ClaimSet, which only a guarded write has.
+  absl::flat_hash_map<const ClaimSet*, std::vector<uint64_t>> extra_resources_;
   OvertakenWrites overtaken_writes_;
 };
 

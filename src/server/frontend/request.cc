@@ -128,7 +128,7 @@ void Request::raise_credit(size_t size_bytes) {
   set_awaited_bytes(credit_bytes_);
 }
 
-bool Request::acquire_claims(std::initializer_list<Claim> claims) {
+bool Request::acquire_claims(std::span<const Claim> claims) {
   ConflictTable& conflicts = connection_->get_frontend().get_conflicts();
   if (has_claims() || conflicts.acquire_claims(*this, get_session().id, claims)) return true;
   retain_arguments();

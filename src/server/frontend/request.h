@@ -106,7 +106,10 @@ class alignas(cache_line_size_bytes) Request : public ClaimSet {
   [[nodiscard]] bool consume_credit(size_t size_bytes);
 
   // Returns false if it has to wait for an earlier request of the connection.
-  bool acquire_claims(std::initializer_list<Claim> claims);
+  bool acquire_claims(std::span<const Claim> claims);
+  bool acquire_claims(std::initializer_list<Claim> claims) {
+    return acquire_claims(std::span(claims));
+  }
   // Before the request ends, which would release them too.
   void release_claims();
   OvertakenWrites& get_overtaken_writes() const;

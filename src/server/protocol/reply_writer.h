@@ -53,11 +53,12 @@ enum class ErrorKind : uint8_t {
   NoPermission,
   NoProtocol,
   Full,
+  Rejected,
 };
 
 inline constexpr auto error_prefixes =
     std::to_array<std::string_view>({"ERR", "UNAVAILABLE", "OVERLOADED", "INDETERMINATE", "NOAUTH",
-                                     "WRONGPASS", "NOPERM", "NOPROTO", "FULL"});
+                                     "WRONGPASS", "NOPERM", "NOPROTO", "FULL", "REJECTED"});
 
 ErrorKind get_error_kind(const absl::Status& status);
 

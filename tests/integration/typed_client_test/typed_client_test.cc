@@ -30,6 +30,28 @@ TEST_F(GraphTest, AddsReadsAndRemovesEdge) {
   EXPECT_EQ(graph_.get_edge(1, UINT64_MAX), std::nullopt);
 }
 
+TEST_F(GraphTest, ThrowsRejectionOfConditionalWrite) {
+  const auto expect_rejection = [](auto write, const std::string& condition) {
+    try {
+      write();
+      ADD_FAILURE() << condition << " was not rejected";
+    } catch (const Error& error) {
+      EXPECT_EQ(error.get_code(), ErrorCode::Rejected);
+      EXPECT_TRUE(std::string(error.what()).starts_with("REJECTED " + condition)) << error.what();
+    }
+  };
+  const EdgeName guard{command_line.at(2), 50, 51};
+  expect_rejection([&] { graph_.add_edge(50, 51, {.mode = AddMode::IfPresent}); }, "XX");
+  expect_rejection([&] { graph_.add_edge(50, 52, {.if_edges = {guard}}); }, "IF");
+  EXPECT_TRUE(graph_.add_edge(50, 51, {.time_ms = 5, .max_degree = 1}));
+  EXPECT_FALSE(graph_.add_edge(50, 51, {.properties = "ignored", .mode = AddMode::IfAbsent}));
+  EXPECT_EQ(graph_.get_edge(50, 51), (Link{51, 5, ""}));
+  expect_rejection([&] { graph_.add_edge(50, 52, {.unless_edges = {guard}}); }, "UNLESS");
+  expect_rejection([&] { graph_.add_edge(50, 52, {.max_degree = 1}); }, "MAXDEGREE");
+  expect_rejection([&] { graph_.remove_edge(50, 51, {.if_time_ms = 6}); }, "IFTIME");
+  EXPECT_TRUE(graph_.remove_edge(50, 51, {.if_time_ms = 5}));
+}
+
 TEST_F(GraphTest, PagesWithinTimeBounds) {
   for (uint64_t target = 1; target <= 5; ++target) graph_.add_edge(7, target, {.time_ms = target});
   PageOptions options{.limit = 2, .since_ms = 2, .until_ms = 4};

@@ -23,9 +23,32 @@ std::string get_direction_name(Direction direction);
 // The cursor that starts a scan, and that a page returns when it is the last.
 inline constexpr std::string_view initial_cursor = "0";
 
+struct EdgeName {
+  std::string edge_type;
+  uint64_t source = 0;
+  uint64_t target = 0;
+};
+
+enum class AddMode : uint8_t {
+  Always,
+  IfAbsent,   // NX: leaves an existing edge unchanged.
+  IfPresent,  // XX: only replaces properties, and is rejected if the edge is absent.
+};
+
+// A false condition throws ErrorCode::Rejected.
 struct AddOptions {
   std::optional<uint64_t> time_ms = std::nullopt;  // Defaults to now; ignored if the edge exists.
   std::optional<std::string> properties = std::nullopt;  // Replaces those of an existing edge.
+  AddMode mode = AddMode::Always;
+  // These three apply only to creating the edge.
+  std::optional<uint32_t> max_degree = std::nullopt;  // Of the source's OUT list.
+  std::vector<EdgeName> if_edges = {};
+  std::vector<EdgeName> unless_edges = {};
+};
+
+struct RemoveOptions {
+  // Throws ErrorCode::Rejected unless the edge is present with this time.
+  std::optional<uint64_t> if_time_ms = std::nullopt;
 };
 
 struct Link {
@@ -110,7 +133,7 @@ class Graph {
   // Returns whether the edge was created.
   bool add_edge(uint64_t source, uint64_t target, const AddOptions& options = {});
   // Returns whether the edge existed.
-  bool remove_edge(uint64_t source, uint64_t target);
+  bool remove_edge(uint64_t source, uint64_t target, const RemoveOptions& options = {});
   std::optional<Link> get_edge(uint64_t source, uint64_t target);
   // Returns whether the list holds each of up to 1,000 neighbors.
   std::vector<bool> check_neighbors(Direction direction, uint64_t vertex,
@@ -129,7 +152,8 @@ class Graph {
 
   // The same requests as commands, for Client::execute_pipeline().
   Command build_add_command(uint64_t source, uint64_t target, const AddOptions& options = {}) const;
-  Command build_remove_command(uint64_t source, uint64_t target) const;
+  Command build_remove_command(uint64_t source, uint64_t target,
+                               const RemoveOptions& options = {}) const;
   Command build_get_command(uint64_t source, uint64_t target) const;
   Command build_exists_command(Direction direction, uint64_t vertex,
                                std::span<const uint64_t> neighbors) const;

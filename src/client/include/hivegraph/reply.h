@@ -18,6 +18,7 @@ enum class ErrorCode : uint8_t {
   Indeterminate,   // INDETERMINATE, or the connection failed after the request was sent.
   Protocol,        // The reply is not RESP or has an unexpected shape.
   Full,            // FULL. Not applied.
+  Rejected,        // REJECTED: a condition of the write is false. Not applied.
 };
 
 // Classifies an error reply by its prefix.
