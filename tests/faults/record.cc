@@ -19,12 +19,13 @@ std::string_view get_action_name(Action action) {
 
 std::string describe_record(const Record& record) {
   const DataSet& data = get_data_set();
-  return fmt::format("[{:.6f}, {:.6f}] {} of {} on node {}: {}", record.start_time / 1.0s,
-                     record.end_time / 1.0s, get_action_name(record.action),
-                     record.is_list_read() ? describe_list(data.lists[record.subject])
-                                           : describe_register(data.registers[record.subject]),
-                     record.node_index,
-                     record.has_succeeded() ? std::to_string(record.result) : record.error);
+  return fmt::format(
+      "[{:.6f}, {:.6f}] {} of {} on node {}: {}", record.start_time / 1.0s, record.end_time / 1.0s,
+      get_action_name(record.action),
+      record.is_list_read() ? describe_list(data.lists[record.subject])
+                            : describe_register(data.registers[record.subject]),
+      record.node_index,
+      record.has_succeeded() && !record.is_rejected ? std::to_string(record.result) : record.error);
 }
 
 HistoryWriter::HistoryWriter(const std::string& path) : file_(path, std::ios::binary) {

@@ -52,6 +52,17 @@ struct Link {
 inline constexpr int32_t unknown_bulk_result = 2;  // EDGE.ADDMANY created only some of its edges.
 inline constexpr int32_t range_end_result = 2;     // A page ends a range but not its scan.
 
+// Of an edge write.
+enum class WriteCondition : uint8_t {
+  None,
+  IfAbsent,      // NX.
+  IfPresent,     // XX.
+  IfTime,        // IFTIME, with the expected value.
+  IfGuard,       // IF.
+  UnlessGuard,   // UNLESS.
+  IfBelowLimit,  // MAXDEGREE, with the limit.
+};
+
 struct Record {
   Action action = Action::Get;
   Outcome outcome = Outcome::Succeeded;
@@ -69,12 +80,19 @@ struct Record {
   uint16_t limit = 0;
   uint16_t timeout_ms = 0;  // If nonzero, an edge write has a DEADLINE this long after its start.
 
+  WriteCondition condition = WriteCondition::None;
+  uint32_t guard = 0;        // Index of a register.
+  bool is_rejected = false;  // Such a request has succeeded, with result 0.
+
   int32_t result = 0;  // A write's 0 or 1, a degree, a bit mask for Exists, or 1 for a last page.
   std::vector<Link> links;
   std::string error;
 
   bool is_write() const { return action < Action::Get; }
   bool is_list_read() const { return action > Action::Get; }
+  bool has_guard() const {
+    return condition == WriteCondition::IfGuard || condition == WriteCondition::UnlessGuard;
+  }
   bool has_succeeded() const { return outcome == Outcome::Succeeded; }
   bool has_unknown_outcome() const {
     return outcome >= Outcome::Indeterminate && outcome <= Outcome::Abandoned;

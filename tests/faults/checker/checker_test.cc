@@ -62,6 +62,46 @@ TEST_F(CheckerTest, RequiresAnAcknowledgedWriteInBothDirections) {
   EXPECT_THAT(get_violations(), ElementsAre("linearizability"));
 }
 
+TEST_F(CheckerTest, RequiresRejectedAddToStayInvisible) {
+  Record& add = add_edge(edge_, 7);
+  add.condition = WriteCondition::IfPresent;
+  add.result = 0;
+  add.is_rejected = true;
+  EXPECT_THAT(get_violations(), IsEmpty());
+  read_page(in_list_, {{7, 0}});
+  EXPECT_THAT(get_violations(), ElementsAre("linearizability"));
+}
+
+TEST_F(CheckerTest, RequiresGuardOfCreatedEdgeToHaveHeld) {
+  add_edge(data_.small_edges[2], 5);
+  Record& add = add_edge(edge_, 7);
+  add.guard = data_.small_edges[2];
+  add.condition = WriteCondition::IfGuard;
+  EXPECT_THAT(get_violations(), IsEmpty());
+  add.condition = WriteCondition::UnlessGuard;
+  EXPECT_THAT(get_violations(), ElementsAre("linearizability"));
+  add.result = 0;
+  add.is_rejected = true;
+  EXPECT_THAT(get_violations(), IsEmpty());
+}
+
+TEST_F(CheckerTest, RequiresTimedRemovalToNameTheStoredTime) {
+  add_edge(edge_, 7);
+  Record& removal = append_record({.action = Action::Remove,
+                                   .subject = edge_,
+                                   .expected_value = 7,
+                                   .condition = WriteCondition::IfTime,
+                                   .result = 1});
+  EXPECT_THAT(get_violations(), IsEmpty());
+  removal.expected_value = 8;
+  EXPECT_THAT(get_violations(), ElementsAre("linearizability"));
+}
+
+TEST_F(CheckerTest, RejectsCreationThatItsConditionExcludes) {
+  add_edge(edge_, 7).condition = WriteCondition::IfPresent;
+  EXPECT_THAT(get_violations(), ElementsAre("valid reply"));
+}
+
 TEST_F(CheckerTest, RejectsTwoCreationsOfOneEdge) {
   add_edge(edge_, 7);
   add_edge(edge_, 8);

@@ -54,7 +54,7 @@ class RegisterHistory : public simulation::History {
 // Returns what a write did if its reply is 1 or OK.
 Operation create_effective_write(const Record& record) {
   Operation operation{.new_value = record.value, .new_properties = record.properties};
-  if (record.action == Action::CompareAndSet) {
+  if (record.action == Action::CompareAndSet || record.condition == WriteCondition::IfTime) {
     operation.condition = expect_value(record.expected_value);
   } else if (record.action != Action::Put) {
     operation.condition = expect_presence(record.action == Action::Remove);
@@ -66,8 +66,24 @@ Operation create_effective_write(const Record& record) {
 Operation create_ineffective_write(const Record& record) {
   Operation operation{.condition = create_effective_write(record).condition};
   operation.condition.is_negated = !operation.condition.is_negated;
-  if (record.properties != 0) operation.new_properties = record.properties;
+  if (record.properties != 0 && record.condition != WriteCondition::IfAbsent) {
+    operation.new_properties = record.properties;
+  }
   return operation;
+}
+
+// Returns what the reply REJECTED says about the written edge.
+Operation create_rejected_write(const Record& record) {
+  return {.condition = record.action == Action::Add
+                           ? expect_presence(false)
+                           : expect_value(record.expected_value, /*is_equal=*/false)};
+}
+
+// Returns the read of its guard that a created or rejected add implies.
+void add_guard_read(RegisterHistory& history, Record record) {
+  const bool is_present = (record.condition == WriteCondition::IfGuard) != record.is_rejected;
+  record.action = Action::Get;
+  history.add_request(record, {.condition = expect_presence(is_present)});
 }
 
 void add_register_request(RegisterHistory& history, const Record& record) {
@@ -75,6 +91,7 @@ void add_register_request(RegisterHistory& history, const Record& record) {
     return history.add_request(record, {.condition = expect_value(record.value),
                                         .expected_properties = record.properties});
   }
+  if (record.is_rejected) return history.add_request(record, create_rejected_write(record));
   if (record.result == unknown_bulk_result) {
     Operation creation = create_effective_write(record);
     creation.is_optional = true;
@@ -82,7 +99,9 @@ void add_register_request(RegisterHistory& history, const Record& record) {
     return history.add_request(record, {.condition = expect_presence(true)});
   }
   const bool is_unknown = record.has_unknown_outcome();
-  if (is_unknown || record.result == 1) history.add_request(record, create_effective_write(record));
+  if ((is_unknown || record.result == 1) && record.condition != WriteCondition::IfPresent) {
+    history.add_request(record, create_effective_write(record));
+  }
   if (is_unknown ? record.properties != 0 : record.result == 0) {
     history.add_request(record, create_ineffective_write(record));
   }
@@ -109,6 +128,9 @@ class ConsistencyChecker {
     if (!record.has_succeeded() && !may_have_written) return;
     if (record.is_list_read()) return add_list_read(record);
     registers_[record.subject].requests.push_back(&record);
+    if (record.has_guard() && (record.is_rejected || record.result == 1)) {
+      registers_[record.guard].requests.push_back(&record);
+    }
     if (!may_have_written && !(record.is_write() && record.result != 0)) return;
     for (const uint32_t list_index : data_.registers[record.subject].lists) {
       lists_[list_index].add_change(record.start_time, get_latest_effect_time(record));
@@ -142,7 +164,11 @@ class ConsistencyChecker {
   void check_register(uint32_t register_index) {
     RegisterHistory history;
     for (const Record* record : registers_[register_index].requests) {
-      add_register_request(history, *record);
+      if (record->subject == register_index) {
+        add_register_request(history, *record);
+      } else {
+        add_guard_read(history, *record);
+      }
     }
     for (const auto& [record, value] : registers_[register_index].values_on_pages) {
       history.add_request(*record, {.condition = expect_value(value)});

@@ -18,9 +18,22 @@ bool may_have_expired(const Record& record) {
          record.end_time - record.start_time >= record.timeout_ms * 990us - 1ms;
 }
 
+// Whether the result of a write is impossible for its condition, whatever the state of the graph.
+bool contradicts_condition(const Record& record) {
+  if (!record.has_succeeded()) return false;
+  if (record.condition == WriteCondition::IfPresent) return record.result != 0;
+  if (record.condition == WriteCondition::IfTime) return record.result == 0 && !record.is_rejected;
+  if (record.condition != WriteCondition::IfBelowLimit) return false;
+  const DataSet& data = get_data_set();
+  const List& list = data.lists[data.registers[record.subject].lists[0]];
+  return record.is_rejected ? record.limit >= list.members.size()
+                            : record.limit == 0 && record.result == 1;
+}
+
 void check_reply(const Record& record, std::span<const NodeInterval> intervals, Report& report) {
-  if (record.outcome == Outcome::Invalid)
+  if (record.outcome == Outcome::Invalid || contradicts_condition(record)) {
     report.add_violation("valid reply", describe_record(record));
+  }
   if (record.outcome == Outcome::Abandoned || record.outcome == Outcome::Truncated) return;
   bool is_late = record.end_time - record.start_time > max_reply_latency;
   for (const auto& [state, node_index, start_time, end_time] : intervals) {
@@ -54,9 +67,12 @@ void check_replies(const Records& records, std::span<const NodeInterval> interva
   uint64_t& acknowledged_count = report.totals["acknowledged_writes"];
   uint64_t& unknown_count = report.totals["writes_with_unknown_outcome"];
   uint64_t& refused_count = report.totals["refused_writes"];
+  uint64_t& rejected_count = report.totals["rejected_writes"];
   for (const Record& record : records) {
     check_reply(record, intervals, report);
-    if (record.has_succeeded()) {
+    if (record.is_rejected) {
+      ++rejected_count;
+    } else if (record.has_succeeded()) {
       ++(record.is_write() ? acknowledged_count : read_count);
     } else if (record.is_write()) {
       ++(record.has_unknown_outcome() ? unknown_count : refused_count);

@@ -30,9 +30,30 @@ Command build_key_command(const Record& record, const Register& item) {
   }
 }
 
+Command format_condition(const Record& record) {
+  switch (record.condition) {
+    case WriteCondition::None:
+      return {};
+    case WriteCondition::IfAbsent:
+      return {"NX"};
+    case WriteCondition::IfPresent:
+      return {"XX"};
+    case WriteCondition::IfTime:
+      return {"IFTIME", to_string(record.expected_value)};
+    case WriteCondition::IfBelowLimit:
+      return {"MAXDEGREE", to_string(record.limit)};
+    default:
+      const Register& guard = get_data_set().registers[record.guard];
+      return {record.condition == WriteCondition::IfGuard ? "IF" : "UNLESS", "follow",
+              to_string(guard.source), to_string(guard.target)};
+  }
+}
+
 Command build_edge_command(const Record& record, const Register& edge) {
   Command command = {"EDGE.GET", "follow", to_string(edge.source), to_string(edge.target)};
   if (record.action == Action::Remove) command[0] = "EDGE.REMOVE";
+  const Command condition = format_condition(record);
+  command.insert(command.end(), condition.begin(), condition.end());
   if (record.timeout_ms != 0) {
     const auto now_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
     command.insert(command.end(), {"DEADLINE", to_string(now_ms + record.timeout_ms)});
@@ -176,7 +197,10 @@ Command build_command(const Record& record, const ScanPosition& position) {
 
 void store_reply(const Reply& reply, Record& record, ScanPosition& position) {
   if (reply.type == ReplyType::Error) {
-    record.outcome = classify_error(reply.text);
+    const Command condition = format_condition(record);
+    record.is_rejected = record.condition > WriteCondition::IfAbsent &&
+                         reply.text.starts_with("REJECTED " + condition.front());
+    record.outcome = record.is_rejected ? Outcome::Succeeded : classify_error(reply.text);
     record.error = reply.text;
     return;
   }

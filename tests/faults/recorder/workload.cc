@@ -12,6 +12,7 @@ namespace {
 constexpr uint64_t max_batch_size = 96;
 constexpr uint64_t max_ordered_batch_size = 12;
 constexpr uint64_t batches_per_bulk_batch = 8;
+constexpr uint64_t edge_writes_per_condition = 6;
 constexpr uint64_t hub_writes_per_deadline = 16;
 // Near the latency of a write and of a failover, so that deadlines pass at each of their steps.
 constexpr std::array<uint32_t, 2> max_write_timeouts_ms = {30, 2000};
@@ -52,6 +53,11 @@ Batch Workload::create_batch(Role role, uint8_t node_index) {
     Record record = create_request(role, node_index);
     if (record.is_write() && unsettled_write_counts_[record.subject] == max_unsettled_write_count) {
       record = create_read(record.subject);
+    }
+    if (record.is_write() && !data_.registers[record.subject].is_key() &&
+        draw_below(edge_writes_per_condition) == 0) {
+      add_condition(
+          record, role == Role::Ordered ? data_.private_registers[node_index] : data_.small_edges);
     }
     if (record.is_write()) ++unsettled_write_counts_[record.subject];
     if (role == Role::Ordered) record.pipeline_position = position;
@@ -159,6 +165,24 @@ Record Workload::create_write(uint32_t register_index) {
     if (draw_below(4) == 0) record.properties = 1 + draw_below(1'000'000'000);
   }
   return record;
+}
+
+void Workload::add_condition(Record& record, std::span<const uint32_t> guards) {
+  using enum WriteCondition;
+  if (record.action == Action::Remove) {
+    record.condition = IfTime;
+    record.expected_value = last_values_[record.subject];
+    return;
+  }
+  constexpr std::array conditions = {IfAbsent, IfPresent, IfGuard, UnlessGuard, IfBelowLimit};
+  record.condition = conditions[draw_below(conditions.size())];
+  record.guard = draw_skewed(guards);
+  if (record.has_guard() &&
+      (record.guard == record.subject || data_.registers[record.guard].is_key())) {
+    record.condition = IfAbsent;
+  }
+  const size_t list_size = data_.lists[data_.registers[record.subject].lists[0]].members.size();
+  record.limit = static_cast<uint16_t>(draw_below(2) == 0 ? list_size : draw_below(list_size));
 }
 
 Record Workload::create_hub_tail_write(const List& hub) {

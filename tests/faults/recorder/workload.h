@@ -45,6 +45,8 @@ class Workload {
   Record create_request(Role role, uint8_t node_index);
   Record create_read(uint32_t register_index);
   Record create_write(uint32_t register_index);
+  // `guards` are the registers that a guard can name.
+  void add_condition(Record& record, std::span<const uint32_t> guards);
   Record create_hub_tail_write(const List& hub);
   void add_scan_page(Batch& batch);
 

@@ -11,13 +11,9 @@ constexpr AllowedErrors removal_errors{.refusal_until_repair = true};
 template <typename T>
 Task<Outcome<T>> send_write(SimulatedCluster& cluster, std::vector<TrackedEdge*> edges,
                             SimulatedCluster::Request<T> request, AllowedErrors allowed_errors) {
-  for (TrackedEdge* edge : edges) ++edge->undecided_write_count;
+  for (TrackedEdge* edge : edges) edge->begin_write();
   Outcome<T> outcome = co_await cluster.send_data_request<T>(std::move(request), allowed_errors);
-  if (absl::IsUnknown(outcome.result.status())) co_return outcome;
-  for (TrackedEdge* edge : edges) {
-    --edge->undecided_write_count;
-    edge->last_decision_time = outcome.end_time;
-  }
+  for (TrackedEdge* edge : edges) edge->end_write(outcome);
   co_return outcome;
 }
 

@@ -19,6 +19,13 @@ struct TrackedEdge {
   // The writes and repairs that can have an intent: those in progress or with an unknown outcome.
   size_t undecided_write_count = 0;
   Duration last_decision_time{};
+
+  void begin_write() { ++undecided_write_count; }
+  void end_write(const auto& outcome) {
+    if (absl::IsUnknown(outcome.result.status())) return;
+    --undecided_write_count;
+    last_decision_time = outcome.end_time;
+  }
 };
 
 struct TrackedList {

@@ -1,5 +1,6 @@
 #include "simulation/workloads/workload.h"
 
+#include "simulation/workloads/conditional_workload.h"
 #include "simulation/workloads/edge_workload.h"
 #include "simulation/workloads/enumeration_workload.h"
 #include "simulation/workloads/query_workload.h"
@@ -50,7 +51,9 @@ Task<> Workload::write_edge(TrackedEdge& edge) {
   constexpr size_t max_pending_write_count = 5;
   if (edge.pending_write_count == max_pending_write_count) co_return;
   ++edge.pending_write_count;
-  if (cluster_.draw_boolean(0.4)) {
+  if (has_conditional_writes_ && cluster_.draw_boolean(0.3)) {
+    co_await write_conditionally(cluster_, graph_, edge);
+  } else if (cluster_.draw_boolean(0.4)) {
     co_await remove_edge(cluster_, edge);
   } else if (cluster_.draw_boolean(0.9)) {
     co_await add_edge(cluster_, graph_, edge);
@@ -71,6 +74,7 @@ Task<> Workload::repair_during_removal(TrackedEdge& edge) {
 Task<> Workload::run_operation() {
   TrackedEdge& edge = graph_.draw_edge();
   if (cluster_.draw_boolean(0.002)) return churn_list(cluster_, graph_, graph_.draw_list_of(edge));
+  if (has_conditional_writes_ && cluster_.draw_boolean(0.02)) return run_conditional_race(cluster_);
   if (cluster_.draw_boolean(0.04)) return repair_edge(cluster_, graph_, edge);
   if (cluster_.draw_boolean(0.02)) {
     return scan_index(cluster_, graph_.get_lists().at(edge.id.get_forward_list()));

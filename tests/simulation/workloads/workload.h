@@ -14,7 +14,8 @@ class Workload {
         graph_(cluster),
         key_value_(cluster),
         resp_(cluster),
-        scans_vertices_(cluster.draw_boolean(0.5)) {}
+        scans_vertices_(cluster.draw_boolean(0.5)),
+        has_conditional_writes_(cluster.draw_boolean(0.5)) {}
 
   GraphModel& get_graph() { return graph_; }
   KeyValueWorkload& get_key_value() { return key_value_; }
@@ -45,6 +46,7 @@ class Workload {
   RespWorkload resp_;
   // A vertex scan forces a checkpoint, so seeds with them rarely replay a long log.
   bool scans_vertices_;
+  bool has_conditional_writes_;
   size_t pending_operation_count_ = 0;
 };
 
