@@ -246,8 +246,9 @@ class LogTranslator {
     }
     std::optional<std::string> translation =
         kv::legacy::translate_key_value_command(command, rows_);
-    if (translation) apply_command(output.emplace_back(*std::move(translation)), shard);
-    return translation.has_value();
+    if (!translation) return false;
+    apply_command(output.emplace_back(*std::move(translation)), shard);
+    return true;
   }
 
   void apply_command(std::string_view command, ScratchShard& shard) {

@@ -252,7 +252,8 @@ TEST(UpgradeTest, DiscardsTheShardsThatItConvertedFromAnotherCheckpoint) {
   ASSERT_TRUE(store.disk.create_directories(path).ok());
   const RowMap files = earlier_store.read_files(path + "/");
   ASSERT_GT(files.size(), 4);
-  for (const auto& [name, content] : files) store.write_file(path + "/" + name, content);
+  for (const auto& [name, content] : files)
+    store.write_file(fmt::format("{}/{}", path, name), content);
   EXPECT_TRUE(store.upgrade_and_read() == get_expected_contents(0));
 }
 
@@ -309,7 +310,7 @@ TEST(UpgradeTest, DamagedOrMissingTableCostsOnlyItsKeys) {
       SCOPED_TRACE(fmt::format("offset {} of {}", offset, name));
       OldStore store(2);
       if (offset == SIZE_MAX) {
-        ASSERT_TRUE(store.disk.remove_path(store_path + "/engine" + name).ok());
+        ASSERT_TRUE(store.disk.remove_path(fmt::format("{}/engine{}", store_path, name)).ok());
       } else {
         store.get_content("engine" + name)[offset] ^= 1;
       }
@@ -429,7 +430,7 @@ TEST(UpgradeTest, NeitherRaisesNorClearsTheSignsOfARestore) {
     do {
       ASSERT_EQ(open_progress().save_record(record), absl::OkStatus());
     } while (open_progress().get_loaded_record().sequence % 2 == 0);
-    if (!name.empty()) store.write_file(store_path + "/" + name, store.get_content(name));
+    if (!name.empty()) store.write_file(directory.get_path(name), store.get_content(name));
     ASSERT_EQ(open_progress().are_files_original(), name.empty());
     const auto segments =
         storage::SegmentDirectory::open_directory(store.disk, {store_path + "/log"}).value();
