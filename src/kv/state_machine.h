@@ -131,7 +131,7 @@ class StateMachine {
   virtual void load_state(std::string_view state) = 0;
 
   // Returns the command that must directly precede a split at `key`, after all commands proposed so
-  // far. It is empty if there is none, and nullopt until a load has ended or an entry has applied.
+  // far. It is empty if there is none, and nullopt after a read of `rows` has missed.
   virtual std::optional<std::string> prepare_split(std::string_view /*key*/,
                                                    storage::RowReader& /*rows*/) {
     return "";

@@ -39,7 +39,6 @@ class Leader {
   bool has_ready_work() const {
     return (server_ && server_->has_ready_work()) || operations_.has_satisfied_waiter();
   }
-  void resume_operations() { operations_.resume_waiters(); }
   bool has_waiting_operation() const { return operations_.has_waiters(); }
   MonotonicTime get_deadline() const;
   // Whether serving has been paused for longer than a split, merge or leader transfer takes.

@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "base/logging.h"
+#include "slices/shard_rows.h"
 
 namespace hivegraph::kv {
 namespace {
@@ -48,6 +49,13 @@ Task<bool> OperationRunner::wait_until(std::function<bool()> condition,
 
 Task<> OperationRunner::sleep_for(Duration delay) {
   co_await wait_until([] { return false; }, delay);
+}
+
+Task<> OperationRunner::wait_for_load() {
+  co_await await_callback([this](auto on_loaded) {
+    replica_.find_rows()->wait_for_load(lifetime_.guard_callback(std::move(on_loaded)));
+  });
+  replica_.schedule_processing();
 }
 
 void OperationRunner::resume_waiters() {

@@ -31,6 +31,10 @@ class OperationRunner {
                         std::optional<Duration> timeout = std::nullopt);
   Task<> sleep_for(Duration delay);
 
+  // Call it right after a read of the shard's rows has missed, and repeat the read right after it.
+  // The store then keeps what the attempts need, which it cannot for a condition of wait_until().
+  Task<> wait_for_load();
+
   // Like await_callback(), but does not resume after this object has been destroyed.
   template <typename Result>
   Task<Result> await_result(Callback<Callback<Result>> start) {

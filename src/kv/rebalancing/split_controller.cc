@@ -130,10 +130,12 @@ Task<absl::Status> SplitController::split_shard(std::string key) {
 }
 
 Task<std::string> SplitController::find_median_key() {
-  std::optional<std::string> key;
-  co_await runner_.wait_until(
-      [&] { return (key = replica_.find_rows()->find_median_key()).has_value(); }, median_timeout);
-  co_return key.value_or("");
+  const MonotonicTime deadline = replica_.get_reactor().get_time() + median_timeout;
+  while (true) {
+    const std::optional<std::string> key = replica_.find_rows()->find_median_key();
+    if (key || replica_.get_reactor().get_time() >= deadline) co_return key.value_or("");
+    co_await runner_.wait_for_load();
+  }
 }
 
 Task<absl::Status> SplitController::split_at(std::string key) {
@@ -144,12 +146,15 @@ Task<absl::Status> SplitController::split_at(std::string key) {
   }
   // Nothing suspends from the observation until both entries have been proposed.
   std::optional<std::string> preparation;
-  co_await runner_.wait_until([&] {
-    if (!replica_.is_serving() || replica_.get_raft().is_transferring_leadership()) return false;
+  while (true) {
+    co_await runner_.wait_until([&] {
+      return replica_.is_serving() && !replica_.get_raft().is_transferring_leadership();
+    });
     preparation = replica_.get_state_machine().prepare_split(key, replica_.get_rows());
-    return preparation.has_value();
-  });
-  if (preparation && !preparation->empty()) {
+    if (preparation) break;
+    co_await runner_.wait_for_load();
+  }
+  if (!preparation->empty()) {
     replica_.propose_command(*preparation, nullptr);
     replica_.flush_proposals();
   }

@@ -200,21 +200,6 @@ void Replica::resume_blocked_work() {
   if (has_unapplied_commits() || has_waiting_operation_) schedule_processing();
 }
 
-// Requests wait for their own loads, so any other miss is that of an operation. It must repeat its
-// reads inside the callback, or the store would not keep its earlier pages for it.
-void Replica::wait_for_missed_rows() {
-  if (!has_waiting_operation_ || is_operation_loading_ || !find_rows()->take_miss()) return;
-  is_operation_loading_ = true;
-  find_rows()->wait_for_load(lifetime_.guard_callback([this] {
-    is_operation_loading_ = false;
-    if (!leader_) return;
-    find_rows()->take_miss();
-    leader_->resume_operations();
-    wait_for_missed_rows();
-    if (!is_operation_loading_) schedule_processing();
-  }));
-}
-
 void Replica::prefetch_leader_state() const {
   if (!leader_) return;
   raft_.prefetch_leader_state();
@@ -242,7 +227,6 @@ void Replica::process_events() {
   if (leader_) discard_replicated_entries(get_replicated_index());
   has_apply_backlog_ = has_unapplied_commits();
   has_waiting_operation_ = leader_ && leader_->has_waiting_operation();
-  wait_for_missed_rows();
   schedule_timer(std::min(raft_.get_deadline(), commit_record_deadline_));
   if (leader_) schedule_timer(leader_->get_deadline());
 }

@@ -197,7 +197,6 @@ class Replica final : public Shard, private EntryApplier::Owner {
   void on_acknowledgment(raft::Index previous_commit_index);
   void update_leadership();
   void update_role();
-  void wait_for_missed_rows();
   void resign_leadership();
   // With `force_log_record`, logs the commit index even if Raft has nothing to write.
   void flush_raft_output(bool force_log_record = false);
@@ -226,7 +225,6 @@ class Replica final : public Shard, private EntryApplier::Owner {
   bool has_apply_backlog_ = false;
   bool has_waiting_operation_ = false;
   bool is_successor_ = false;
-  bool is_operation_loading_ = false;
   bool has_leader_role_ = false;  // That of the rows.
   uint32_t last_sync_us_ = 0;
   trace::QuorumTracer quorum_tracer_;
