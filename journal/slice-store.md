@@ -99,7 +99,7 @@ It found no wrong or lost row. The model test had run one read at a time, with n
 | A deletion with a long key was estimated as a put. | Within the disk reserve, deleting all rows grew 0.8 MB to 2.8 MB and overloaded the store for good. | Slices count their deletions' bytes. |
 | The page builder buffered whole keys. | A page of 3,184 keys of 4 KiB needs 12 MiB of them. | It omits the shared prefix. |
 
-Still open: overwriting 400 values of 64 KiB with one byte each keeps all 28 MB, because no delta says what it replaces.
+Overwriting 400 values of 64 KiB with one byte each kept all 28 MB, because no delta says what it replaces. [A later trigger](transfers-on-slices.md) frees them.
 
 ## Planted defects
 

@@ -1,4 +1,4 @@
-# Open: a slow size measurement delays a split and blocks other changes
+# A slow size measurement delayed a split and blocked other changes
 
 **Found by** an independent test under continuous `KV.PUT`, on three nodes with one thread each.
 
@@ -8,7 +8,4 @@ splitting at 64 MiB, and one reached 1,249 MiB with `--memory-mib 128`. Nothing 
 **Cause,** by reading. `SplitController::split_if_oversized` scans the whole shard while it holds the `OperationRunner`. The scan is
 maintenance work without a backlog, so a busy core gives it little time, and the shard grows faster than it is scanned.
 
-No fix was attempted.
-
-**Test.** `KnownIssueSlowMeasurementBlocksALeaderTransfer` is the expected failure. It delays the scan, so it shows the blocked
-transfer and not the scan's share of the core.
+**Fix.** [Sizes now come from the slices' counters](transfers-on-slices.md), without a scan.

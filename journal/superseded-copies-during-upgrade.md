@@ -1,4 +1,4 @@
-# Open: a node saves its removed replicas during an upgrade
+# A node saves its removed replicas during an upgrade
 
 **Found by** an independent test of upgrades.
 
@@ -12,4 +12,4 @@ A leader from before store version 4 sends none, so the replica counts as unveri
 **Why it stays.** Counting an absent history as shared would delete the last copy of writes that such a leader has lost in a restore.
 Keeping the replica until the leader has been upgraded was not attempted.
 
-**Test.** `KnownIssueReplicaIsSavedIfTheLeaderReportsNoHistory` is the expected failure. Its members are stubs that omit the history.
+**Since store version 7** a node refuses peers of those releases, so every leader sends its history.
