@@ -26,6 +26,7 @@ absl::Status run_temporary_runtime(const std::function<std::shared_ptr<void>(Run
 
 SimulatedNode::SimulatedNode(Machine& machine, const Scenario& scenario)
     : machine_(machine), scenario_(scenario) {
+  if (machine.scheduler.draw_boolean(0.5)) machine.disk.enable_directory_syncs();
   start_process();
 }
 
