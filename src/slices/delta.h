@@ -104,7 +104,16 @@ class DeltaList {
     return get_count() > max_count || (get_count() > 1 && header_->size_bytes > max_size_bytes);
   }
   void prefetch_deltas() const {
-    if (!empty()) prefetch_bytes(header_.get(), 3 * cache_line_size_bytes);
+    if (!empty()) prefetch_bytes(header_.get(), first_prefetch_bytes);
+  }
+  // Reads the size, so it should follow prefetch_deltas() at some distance.
+  void prefetch_remaining_deltas() const {
+    if (empty()) return;
+    const size_t size_bytes = std::min<size_t>(header_->size_bytes, max_prefetch_bytes);
+    for (size_t offset = first_prefetch_bytes; offset < sizeof(Header) + size_bytes;
+         offset += cache_line_size_bytes) {
+      __builtin_prefetch(reinterpret_cast<const char*>(header_.get()) + offset);
+    }
   }
 
   // Replaces any delta of the same key.
@@ -114,6 +123,9 @@ class DeltaList {
   DeltaList split_upper_half();
 
  private:
+  static constexpr size_t first_prefetch_bytes = 3 * cache_line_size_bytes;
+  static constexpr size_t max_prefetch_bytes = kibibyte;
+
   struct Header {
     uint32_t capacity_bytes;
     uint32_t size_bytes;

@@ -153,6 +153,18 @@ void DeltaIndex::add_delta(uint32_t page, const Delta& delta) {
   leaves.insert(leaves.begin() + static_cast<ptrdiff_t>(leaf) + 1, std::move(upper));
 }
 
+void DeltaIndex::add_deltas(const PageTable& table, std::span<const Delta> deltas) {
+  std::array<uint32_t, max_group_size> pages;
+  for (size_t index = 0; index < deltas.size(); ++index) {
+    pages[index] = table.find_page(deltas[index].key);
+    prefetch_entry(pages[index]);
+    prefetch_row_count(pages[index]);
+  }
+  for (size_t index = 0; index < deltas.size(); ++index) prefetch_deltas(pages[index]);
+  for (size_t index = 0; index < deltas.size(); ++index) prefetch_remaining_deltas(pages[index]);
+  for (size_t index = 0; index < deltas.size(); ++index) add_delta(pages[index], deltas[index]);
+}
+
 void DeltaIndex::split_into(uint32_t boundary_page, DeltaIndex& target) {
   const PageDeltas& source = pages_[boundary_page];
   PageDeltas& copy = target.pages_[boundary_page];

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <span>
 #include <string>
 #include <utility>
 #include <vector>
@@ -32,13 +33,20 @@ class DeltaIndex {
 
   explicit DeltaIndex(const PageTable& table);
 
+  static constexpr size_t max_group_size = 16;
+
   void add_delta(uint32_t page, const Delta& delta);
+  // Overlaps the processor's cache misses of up to `max_group_size` deltas.
+  void add_deltas(const PageTable& table, std::span<const Delta> deltas);
   // Moves the pages after `boundary_page` to `target`, which must be new, and copies that page.
   void split_into(uint32_t boundary_page, DeltaIndex& target);
 
   void prefetch_entry(uint32_t page) const { __builtin_prefetch(&pages_[page]); }
   void prefetch_row_count(uint32_t page) const { __builtin_prefetch(&row_counts_[page]); }
   void prefetch_deltas(uint32_t page) const { pages_[page].deltas.prefetch_deltas(); }
+  void prefetch_remaining_deltas(uint32_t page) const {
+    pages_[page].deltas.prefetch_remaining_deltas();
+  }
   bool has_deltas(uint32_t page) const { return !pages_[page].deltas.empty() || has_leaves(page); }
   bool has_leaves(uint32_t page) const { return pages_[page].division != nullptr; }
   bool is_folded(uint32_t page) const {

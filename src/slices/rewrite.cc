@@ -114,8 +114,9 @@ Task<absl::Status> Rewrite::run_rewrite() {
   if (std::ranges::any_of(inputs_, [](auto& slice) { return slice->open || slice->is_opening; })) {
     CO_RETURN_IF_ERROR(co_await open_outputs());
   }
-  co_await drain_tail(core_, *tail, [&](const Delta& delta) {
-    outputs_[find_slice(outputs_, delta.key)]->append_delta(delta);
+  co_await drain_tail(core_, *tail, [&](std::span<const Delta> deltas) {
+    for (const Delta& delta : deltas)
+      outputs_[find_slice(outputs_, delta.key)]->append_delta(delta);
   });
   if (is_current()) publish_outputs();
   co_return absl::OkStatus();
@@ -238,8 +239,10 @@ Task<absl::Status> rewrite_slices(StoreCore& core, SliceList inputs) {
 Task<absl::Status> resave_deltas(StoreCore& core, std::shared_ptr<Slice> slice) {
   const SliceImage image = slice->capture_image();
   Slice copy({.range = image.range}, slice->family);
-  const absl::Status status = co_await visit_deltas(
-      core, image, WorkClass::Compaction, [&](const Delta& delta) { copy.append_delta(delta); });
+  const absl::Status status =
+      co_await visit_deltas(core, image, WorkClass::Compaction, [&](std::span<const Delta> deltas) {
+        for (const Delta& delta : deltas) copy.append_delta(delta);
+      });
   core.report_error(status, slice.get());
   if (!status.ok() || slice->is_retired()) co_return status;
   // Meanwhile, chunks can only have been saved or appended.

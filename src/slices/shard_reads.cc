@@ -215,6 +215,7 @@ void ShardRows::prefetch_keys(std::span<const KeyHint> hints) {
     const KeyHint* hint;
     const OpenSlice* open;
     PageTable::Candidates candidates;
+    uint32_t page;
     const char* base_page;
   };
   std::array<Search, max_overlapped_hint_count> storage;
@@ -232,7 +233,8 @@ void ShardRows::prefetch_keys(std::span<const KeyHint> hints) {
     for (Search& search : searches)
       search.candidates = search.open->prefetch_entries(search.hint->key);
     for (Search& search : searches) {
-      const uint32_t page = search.open->table.find_page(search.hint->key, search.candidates);
+      const uint32_t page = search.page =
+          search.open->table.find_page(search.hint->key, search.candidates);
       search.open->index.prefetch_deltas(page);
       if (!search.hint->is_read) {
         search.open->index.prefetch_row_count(page);
@@ -241,6 +243,7 @@ void ShardRows::prefetch_keys(std::span<const KeyHint> hints) {
       }
     }
     for (const Search& search : searches) {
+      search.open->index.prefetch_remaining_deltas(search.page);
       if (search.base_page != nullptr) PageView(search.base_page).prefetch_group(search.hint->key);
     }
   }

@@ -139,9 +139,11 @@ Task<absl::Status> SliceLoader::build_open_slice(Slice& slice) {
   if (slice.is_retired()) co_return absl::OkStatus();
   auto open =
       std::make_shared<OpenSlice>(std::move(base), std::make_unique<CachedPages>(core_.cache, 0));
-  const auto add_delta = [&](const Delta& delta) { open->add_delta(delta); };
-  CO_RETURN_IF_ERROR(co_await visit_deltas(core_, image, std::nullopt, add_delta));
-  co_await drain_tail(core_, *tail, add_delta);
+  const auto add_deltas = [&](std::span<const Delta> deltas) {
+    open->index.add_deltas(open->table, deltas);
+  };
+  CO_RETURN_IF_ERROR(co_await visit_deltas(core_, image, std::nullopt, add_deltas));
+  co_await drain_tail(core_, *tail, add_deltas);
   if (slice.is_retired() || slice.shard->is_damaged()) co_return absl::OkStatus();
   ++core_.metrics.opened_slice_count;
   ++core_.usage.open_slice_count;

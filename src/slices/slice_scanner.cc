@@ -15,14 +15,20 @@ size_t get_step_bytes(const StoreCore& core) {
   return min_step_bytes * static_cast<size_t>(1 + 4 * core.get_backlog());
 }
 
-// Consumes one step's deltas from the start of `bytes`.
-void visit_first_deltas(const StoreCore& core, std::string_view& bytes, DeltaVisitor visit) {
+// Consumes one step's deltas from the start of `bytes`, and visits those in `bounds`.
+void visit_first_deltas(const StoreCore& core, std::string_view& bytes, const KeyBounds& bounds,
+                        DeltaVisitor visit) {
   const size_t step_bytes = get_step_bytes(core);
   const char* position = bytes.data();
   const char* const end = position + std::min(bytes.size(), step_bytes);
+  std::array<Delta, DeltaIndex::max_group_size> group;
+  size_t group_size = 0;
   for (size_t count = step_bytes / delta_cost_bytes; count > 0 && position < end; --count) {
-    visit(read_delta(position));
+    group[group_size] = read_delta(position);
+    group_size += bounds.contains(group[group_size].key) ? 1 : 0;
+    if (group_size == group.size()) visit({group.data(), std::exchange(group_size, 0)});
   }
+  visit({group.data(), group_size});
   bytes.remove_prefix(position - bytes.data());
 }
 
@@ -46,9 +52,6 @@ Task<absl::Status> visit_deltas(StoreCore& core, const SliceImage& image,
   Executor& executor =
       work_class ? core.directory.get_background_executor() : core.directory.get_read_executor();
   const KeyBounds bounds = image.get_bounds();
-  const auto visit_in_range = [&](const Delta& delta) {
-    if (bounds.contains(delta.key)) visit(delta);
-  };
   const size_t batch_bytes = core.limits.batch_bytes;
   for (std::span chunks = image.chunks; !chunks.empty();) {
     std::string saved_bytes;
@@ -63,7 +66,7 @@ Task<absl::Status> visit_deltas(StoreCore& core, const SliceImage& image,
       bytes = saved_bytes;
     }
     while (!bytes.empty()) {
-      co_await core.run_step(work_class, [&] { visit_first_deltas(core, bytes, visit_in_range); });
+      co_await core.run_step(work_class, [&] { visit_first_deltas(core, bytes, bounds, visit); });
     }
   }
   co_return absl::OkStatus();
@@ -74,10 +77,10 @@ Task<> drain_tail(StoreCore& core, ByteBuffer& tail, DeltaVisitor visit) {
     const ByteBuffer deltas = std::move(tail);
     tail = {};
     std::string_view bytes = deltas.view();
-    visit_first_deltas(core, bytes, visit);
+    visit_first_deltas(core, bytes, KeyBounds::get_unbounded(), visit);
     while (!bytes.empty()) {
       if (round < max_tail_round_count) co_await switch_to(core.reactor);
-      visit_first_deltas(core, bytes, visit);
+      visit_first_deltas(core, bytes, KeyBounds::get_unbounded(), visit);
     }
   }
 }
@@ -117,14 +120,22 @@ Task<absl::Status> SliceScanner::open_slice() {
       }));
   const PageTable& table = base->get_table();
   index_.emplace(table);
-  CO_RETURN_IF_ERROR(co_await visit_deltas(core_, image, work_class_, [&](const Delta& delta) {
-    index_->add_delta(table.find_page(delta.key), delta);
-  }));
+  CO_RETURN_IF_ERROR(co_await visit_deltas(
+      core_, image, work_class_,
+      [&](std::span<const Delta> deltas) { index_->add_deltas(table, deltas); }));
   const KeyBounds bounds = get_bounds();
   page_ = window_end_page_ = table.find_page(bounds.start);
   end_page_ = table.find_last_page(page_, bounds.end) + 1;
   base_ = std::move(base);
   co_return absl::OkStatus();
+}
+
+// The device has written the pages to memory, and a merge searches them before it copies them.
+void SliceScanner::prefetch_next_pages() const {
+  if (page_ + 2 < end_page_) index_->prefetch_deltas(page_ + 2);
+  if (page_ + 1 == window_end_page_) return;
+  index_->prefetch_remaining_deltas(page_ + 1);
+  prefetch_bytes(base_->find_page(window_, page_ + 1).data(), block_size_bytes);
 }
 
 void SliceScanner::scan_loaded_pages(RowSink& sink) {
@@ -136,7 +147,7 @@ void SliceScanner::scan_loaded_pages(RowSink& sink) {
       if (on_page_) on_page_(slice_index_, page_);
       cost_bytes += bytes.size();
     }
-    if (page_ + 1 < end_page_) index_->prefetch_deltas(page_ + 1);
+    if (leaf_ == 0) prefetch_next_pages();
     const auto result = index_->scan_leaf(page_, leaf_, bytes.empty() ? nullptr : bytes.data(),
                                           bounds, KeyOrder::Ascending, sink);
     if (!result.is_complete) {

@@ -7,7 +7,8 @@
 
 namespace hivegraph::slices {
 
-using DeltaVisitor = absl::FunctionRef<void(const Delta&)>;
+// Receives up to DeltaIndex::max_group_size deltas at a time.
+using DeltaVisitor = absl::FunctionRef<void(std::span<const Delta>)>;
 
 // Visits the deltas of `image` that are in its range, oldest first.
 Task<absl::Status> visit_deltas(StoreCore& core, const SliceImage& image,
@@ -33,6 +34,7 @@ class SliceScanner {
 
  private:
   Task<absl::Status> open_slice();
+  void prefetch_next_pages() const;
   void scan_loaded_pages(RowSink& sink);
   KeyBounds get_bounds() const;
 
