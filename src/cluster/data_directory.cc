@@ -20,7 +20,7 @@ constexpr std::string_view fork_file_name = "forked";
 // Holds the FileIdentity of the retired directory, which a copy of that directory does not have.
 constexpr std::string_view retirement_file_name = "retirement";
 // A retired store gets a name with this prefix before its first file is deleted. Otherwise
-// `shard recover` could read what a crash leaves of it, such as tables without DAMAGED_RANGES.
+// `shard recover` could read what a crash leaves of it, such as manifests without their files.
 constexpr std::string_view removed_store_prefix = "removed-store-";
 constexpr std::string_view retired_store_prefix = "retired-";
 
@@ -57,10 +57,6 @@ std::string DataDirectory::get_path(std::string_view name) const {
   return join_path(store_path_, name);
 }
 
-std::string DataDirectory::get_marker_path() const {
-  return get_path(fmt::format("marker-{}", identity_.start_count % 2));
-}
-
 absl::Status DataDirectory::open_store(NodeId new_id) {
   RETURN_IF_ERROR(file_system_.create_directories(store_path_));
   ASSIGN_OR_RETURN(const auto retired_stores, list_retired_stores());
@@ -78,7 +74,7 @@ absl::StatusOr<bool> DataDirectory::is_store_empty(
   for (const std::string& name : file_names) {
     if (name.ends_with(".tmp")) continue;
     const std::string path = get_path(name);
-    if (path != get_engine_path() && path != get_log_path()) return false;
+    if (path != get_slice_path() && path != get_log_path()) return false;
     ASSIGN_OR_RETURN(const auto entries, file_system_.list_directory(path));
     if (!entries.empty()) return false;
   }
@@ -87,7 +83,7 @@ absl::StatusOr<bool> DataDirectory::is_store_empty(
 
 absl::Status DataDirectory::create_store(NodeId id) {
   identity_ = {.node = id, .predecessor = identity_.node};
-  RETURN_IF_ERROR(file_system_.create_directories(get_engine_path()));
+  RETURN_IF_ERROR(file_system_.create_directories(get_slice_path()));
   return file_system_.create_directories(get_log_path());
 }
 
@@ -100,7 +96,7 @@ absl::Status DataDirectory::load_store(const std::vector<std::string>& file_name
   if (contains(file_names, fork_file_name)) {
     return absl::DataLossError("it has run with copies of the other nodes' stores");
   }
-  for (const std::string& path : {get_engine_path(), get_log_path()}) {
+  for (const std::string& path : {get_slice_path(), get_log_path()}) {
     if (!contains(file_names, path.substr(store_path_.size() + 1))) {
       return absl::DataLossError(fmt::format("{} is missing", path));
     }
@@ -138,17 +134,6 @@ absl::Status DataDirectory::write_identity() const {
     RETURN_IF_ERROR(write_record_file(file_system_, get_path(name), encode(identity_)));
   }
   return absl::OkStatus();
-}
-
-absl::StatusOr<bool> DataDirectory::has_original_marker(bool ignores_change_time) const {
-  const absl::StatusOr<FileIdentity> marker = file_system_.get_identity(get_marker_path());
-  if (!absl::IsNotFound(marker.status())) RETURN_IF_ERROR(marker.status());
-  return marker.ok() && (ignores_change_time ? is_same_inode(*marker, identity_.marker)
-                                             : *marker == identity_.marker);
-}
-
-absl::Status DataDirectory::remove_marker() const {
-  return file_system_.remove_path(get_marker_path());
 }
 
 absl::Status DataDirectory::mark_outdated(uint64_t generation) const {

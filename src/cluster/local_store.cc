@@ -3,8 +3,6 @@
 #include <array>
 
 #include "base/logging.h"
-#include "cluster/metadata.h"
-#include "cluster/record_file.h"
 
 namespace hivegraph::cluster {
 namespace {
@@ -22,7 +20,7 @@ NodeId generate_node_id(Runtime& runtime) { return NodeId{generate_random_bits(r
 absl::Status detect_copy(Runtime& runtime, const DataDirectory& directory, LocalStore& store) {
   const ProgressRecord& record = store.progress.get_loaded_record();
   const storage::LogPosition position = store.stores->get_log().get_durable_position();
-  const bool is_new = !directory.was_created_in_version_1() && record.sequence < 2 && position == 0;
+  const bool is_new = record.sequence < 2 && position == 0;
   ASSIGN_OR_RETURN(const std::optional<uint64_t> peer_generation, directory.read_outdated_mark());
   store.is_copy = peer_generation || !(is_new || store.progress.are_files_original());
   if (store.is_copy) {
@@ -41,29 +39,15 @@ absl::Status detect_copy(Runtime& runtime, const DataDirectory& directory, Local
   return absl::OkStatus();
 }
 
-// Returns whether the cached cluster version admits releases that note no loss after a restore.
-bool may_have_unnoted_losses(FileSystem& file_system, const DataDirectory& directory) {
-  constexpr rpc::ClusterVersion loss_term_version = 5;
-  const auto page =
-      read_record_file<ChangePage>(file_system, directory.get_path(metadata_file_name));
-  return page.ok() && std::ranges::any_of(page->changes, [](const auto& change) {
-           return change->settings && change->settings->cluster_version < loss_term_version;
-         });
-}
-
 absl::StatusOr<LocalStore> open_current_store(Runtime& runtime, DataDirectory& directory,
                                               const NodeOptions& options) {
   RETURN_IF_ERROR(directory.open_store(generate_node_id(runtime)));
   LocalStore store;
   ASSIGN_OR_RETURN(store.progress, ProgressFiles::open_files(runtime.get_file_system(), directory));
-  ASSIGN_OR_RETURN(store.engine, options.open_engine(directory.get_engine_path()));
   storage::LogOptions log_options = options.log;
   log_options.directory = directory.get_log_path();
-  kv::StoreOptions store_options = options.store;
-  store_options.presumes_losses_of_copy =
-      may_have_unnoted_losses(runtime.get_file_system(), directory);
-  ASSIGN_OR_RETURN(store.stores, kv::open_node_store(runtime, *store.engine, log_options,
-                                                     directory.get_path("changes"), store_options));
+  ASSIGN_OR_RETURN(store.stores, kv::open_node_store(runtime, directory.get_slice_path(),
+                                                     log_options, options.store));
   RETURN_IF_ERROR(detect_copy(runtime, directory, store));
   return store;
 }

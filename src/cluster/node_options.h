@@ -9,7 +9,6 @@
 #include "cluster/node_record.h"
 #include "kv/store_options.h"
 #include "rpc/cluster_version.h"
-#include "storage/engine.h"
 #include "storage/log.h"
 
 namespace hivegraph::cluster {
@@ -24,10 +23,6 @@ struct KeySpacePolicy {
   // Not called for a range that spans several hashes.
   std::function<std::string(const KeyRange& range)> get_spread_group;
 };
-
-// Opens or creates the engine in `directory`. Returns DataLoss if its files are damaged.
-using EngineFactory =
-    std::function<absl::StatusOr<std::unique_ptr<storage::Engine>>(const std::string& directory)>;
 
 struct MetadataChange;
 using SharedChange = std::shared_ptr<const MetadataChange>;
@@ -54,9 +49,8 @@ struct NodeOptions {
   // In a larger cluster, requests take two hops through a kv::NodeGrid.
   size_t max_direct_node_count = 64;
 
-  kv::StoreOptions store;   // The node adds the metadata key space.
-  storage::LogOptions log;  // The node sets the directory.
-  EngineFactory open_engine;
+  kv::StoreOptions store;                             // The node adds the metadata key space.
+  storage::LogOptions log;                            // The node sets the directory.
   std::map<char, KeySpacePolicy> key_space_policies;  // By the first byte of their keys.
   std::vector<std::string> initial_names;             // The name registry of a new cluster.
   // Returns an equal object. Simulated nodes use it to share the memory of their routes.

@@ -118,11 +118,6 @@ class StateMachine {
   virtual void apply_command(std::string_view command, const Responder* responder,
                              storage::MutationBatch& batch) = 0;
 
-  // How many steps of a command of store versions 1 to 6 have been applied. See stored_format.h.
-  virtual uint32_t get_applied_step_count() const { return 0; }
-  // For a recovery whose log ends in such a command: its applied steps stay, and the next
-  // command starts at its first step.
-  virtual void abandon_command() {}
   // Whether the effect of a command on one key never depends on another key. A recovery can then
   // replay a log exactly without some of the keys that it writes. Otherwise it stops there.
   virtual bool has_independent_keys() const { return false; }
@@ -136,8 +131,7 @@ class StateMachine {
   virtual void load_state(std::string_view state) = 0;
 
   // Returns the command that must directly precede a split at `key`, after all commands proposed so
-  // far. It is empty if there is none, and nullopt until a load has ended or an entry has applied.
-  // A split that no serving leader proposed calls it on each replica instead.
+  // far. It is empty if there is none, and nullopt after a read of `rows` has missed.
   virtual std::optional<std::string> prepare_split(std::string_view /*key*/,
                                                    storage::RowReader& /*rows*/) {
     return "";

@@ -2,7 +2,7 @@
 
 #include "base/codec.h"
 #include "graph/shard/command_applier.h"
-#include "graph/shard/graph_state_machine.h"
+#include "graph/shard/forward_list.h"
 
 namespace hivegraph::graph::legacy {
 namespace {
@@ -22,18 +22,67 @@ struct StoredLossUpdate {
   bool sets_repair_version = false;  // Nothing reads that version any more.
 };
 
-// Applies one step of one command. A call that returns false has changed nothing, and waits for a
-// load.
+// A current command that grows by one edge at a time.
+template <typename Header>
+class CommandBuilder {
+ public:
+  void add_edge(const Header& header, std::string_view edge) {
+    const uint32_t edge_count = header_.edge_count;
+    header_ = header;
+    header_.edge_count = edge_count + 1;
+    edges_ += edge;
+  }
+
+  void flush_command(std::vector<std::string>& output, std::string_view fields = {}) {
+    if (edges_.empty()) return;
+    output.emplace_back(view_bytes(header_)).append(edges_).append(fields);
+    *this = {};
+  }
+
+ private:
+  Header header_;
+  std::string edges_;
+};
+
+// Applies one command, and builds its translation. A call that returns false cannot read a row.
+//
+// Each edge applies as a command of its own, so that the next one observes it. The translation
+// joins those commands again, because the edges of a command share one expiry watermark and one
+// version, although each can raise the shard's.
 class Translator {
  public:
-  Translator(ShardState& state, storage::RowReader& rows, storage::MutationBatch& batch)
+  Translator(ShardState& state, MutableRows& rows, std::vector<std::string>& output)
       : state_(state),
         range_(state.shard.get_descriptor().range),
-        watermark_(state.legacy_progress.expiry_watermark),
+        watermark_(state.legacy_progress.edge_index > 0 ? state.legacy_progress.expiry_watermark
+                                                        : state.get_expiry_watermark()),
         rows_(rows),
-        batch_(batch) {}
+        output_(output) {}
 
-  // Returns the outcome of the command's edge, if it has one.
+  bool translate_command(std::string_view command) {
+    if (load_value<Step>(command.data()) == Step::ConfirmById) {
+      emit_command(view_bytes(CommandKind::ConfirmIntents), command.substr(sizeof(Step)));
+      return true;
+    }
+    const auto header = load_value<CommandHeader>(command.data());
+    const std::string_view body = command.substr(sizeof(header));
+    if (header.step == Step::Seal) {
+      emit_command(view_bytes(CommandKind::Seal), body);
+    } else if (header.step == Step::Unseal) {
+      emit_command(view_bytes(CommandKind::Unseal));
+    } else if (header.step == Step::ClaimType) {
+      emit_command(view_bytes(ClaimTypeHeader{
+          .records_claim = header.is_add, .type = header.type, .name_hash = header.version}));
+    } else if (header.step == Step::UpdateLoss) {
+      update_loss(decode_trusted<StoredLossUpdate>(body));
+    } else {
+      return translate_edges(header, body);
+    }
+    return true;
+  }
+
+ private:
+  // Returns the outcome of the command's edge, if it has one. Its mutations stay in `batch_`.
   Outcome apply_command(const auto&... parts) {
     std::string command;
     (command.append(parts), ...);
@@ -42,20 +91,52 @@ class Translator {
     return applier.get_outcomes().empty() ? Outcome::Applied : applier.get_outcomes().front();
   }
 
+  void store_batch() {
+    rows_.apply_batch(batch_);
+    batch_.clear();
+  }
+
+  void emit_command(const auto&... parts) {
+    std::string& command = output_.emplace_back();
+    (command.append(parts), ...);
+    apply_command(command);
+    store_batch();
+  }
+
   void update_loss(const StoredLossUpdate& update) {
     if (update.sets_repair_version) return;
-    if (update.loss.phase == LossPhase::LegacyUnrepaired) {
-      apply_command(view_bytes(CommandKind::UpdateLoss), encode(LossUpdate{update.loss}));
-      return;
-    }
     for (const std::string& key : update.tombstone_keys) {
-      if (find_loss(state_.loss_set.losses, key, LossPhase::LegacyCleaning) != nullptr) {
+      if (update.loss.phase != LossPhase::LegacyUnrepaired &&
+          find_loss(state_.loss_set.losses, key, LossPhase::LegacyCleaning) != nullptr) {
         batch_.delete_row(RowFamily::General, key);
       }
     }
-    const bool is_repaired = update.loss.phase == LossPhase::Repaired;
-    state_.loss_set.advance_phase(
-        is_repaired ? LossPhase::LegacyCleaning : LossPhase::LegacyUnrepaired, update.loss);
+    emit_command(view_bytes(CommandKind::UpdateLoss), encode(LossUpdate{update.loss}));
+  }
+
+  bool translate_edges(const CommandHeader& header, std::string_view body) {
+    const std::string_view suffix = body.substr(header.edge_count * sizeof(EdgeRecord));
+    if (header.step == Step::Begin && header.has_properties != 0) {
+      kv::append_field(fields_, kv::CommandField::Properties, suffix);
+    }
+    for (size_t index = std::exchange(state_.legacy_progress, {}).edge_index;
+         index < header.edge_count; ++index) {
+      const auto record = load_value<EdgeRecord>(&body[index * sizeof(EdgeRecord)]);
+      if (!apply_edge(header, record, suffix)) return false;
+      store_batch();
+    }
+    flush_commands();
+    return true;
+  }
+
+  // BuildIndex corrects its links by the intents, so it can follow the later edges of a Begin.
+  void flush_commands() {
+    skipped_restores_.flush_command(output_, fields_.view());
+    begins_.flush_command(output_, fields_.view());
+    prepares_.flush_command(output_);
+    commits_.flush_command(output_);
+    finalizations_.flush_command(output_);
+    std::ranges::move(std::exchange(index_commands_, {}), std::back_inserter(output_));
   }
 
   bool apply_edge(const CommandHeader& header, const EdgeRecord& record, std::string_view suffix) {
@@ -64,11 +145,13 @@ class Translator {
     switch (header.step) {
       case Step::Begin:
         return begin_write(header, record, suffix);
-      case Step::Prepare:
-        apply_command(view_bytes(PrepareHeader{CommandKind::Prepare, flags, header.type, 1,
-                                               header.version, header.expiry}),
-                      view_bytes(edge));
+      case Step::Prepare: {
+        const PrepareHeader prepare{CommandKind::Prepare, flags,        header.type, 1,
+                                    header.version,       header.expiry};
+        apply_command(view_bytes(prepare), view_bytes(edge));
+        prepares_.add_edge(prepare, view_bytes(edge));
         return true;
+      }
       case Step::Commit:
       case Step::Query:
         return commit_link(header, flags, edge);
@@ -85,7 +168,6 @@ class Translator {
     }
   }
 
- private:
   bool begin_write(const CommandHeader& old_header, const EdgeRecord& record,
                    std::string_view suffix) {
     const EdgeId edge = record.get_edge(old_header.type);
@@ -108,13 +190,11 @@ class Translator {
     const EdgeObservation observation{time_ms.value_or(0),
                                       static_cast<uint64_t>(time_ms.has_value()),
                                       static_cast<uint64_t>(list.is_indexed())};
-    ByteBuffer fields;
-    if (old_header.has_properties != 0)
-      kv::append_field(fields, kv::CommandField::Properties, suffix);
     const bool is_new = is_new_key({header.expiry, header.first_sequence, header.sender},
                                    get_request_key(header, record));
     const Outcome outcome = apply_command(
-        view_bytes(header), view_bytes(BeginEdge{record, observation}), fields.view());
+        view_bytes(header), view_bytes(BeginEdge{record, observation}), fields_.view());
+    add_begin(old_header, header, {record, observation});
     index_if_full(list);
     const Loss* loss = find_unrepaired_loss(edge);
     if (loss != nullptr && is_new && outcome != Outcome::Expired && old_header.is_add == 0 &&
@@ -124,6 +204,22 @@ class Translator {
                      old_header.uses_add_records != 0 ? view_bytes(tombstone) : "1");
     }
     return true;
+  }
+
+  // The edges of a repair can have three operations. Restore acts like FollowIndex on a present
+  // edge, and an edge with another time is as good as absent to that. Remove creates no intent
+  // here.
+  void add_begin(const CommandHeader& old_header, BeginHeader header, BeginEdge edge) {
+    if (old_header.is_repair != 0 && header.operation == EdgeOperation::Remove) {
+      return skipped_restores_.add_edge(header, view_bytes(edge));
+    }
+    if (header.operation == EdgeOperation::FollowIndex) {
+      header.operation = EdgeOperation::Restore;
+      if (edge.observation.is_present == 0)
+        edge.observation.stored_time_ms = edge.record.time_ms ^ 1;
+      edge.observation.is_present = 1;
+    }
+    begins_.add_edge(header, view_bytes(edge));
   }
 
   std::optional<EdgeOperation> choose_operation(const CommandHeader& header, const EdgeId& edge,
@@ -177,15 +273,8 @@ class Translator {
         .mode = old_header.step == Step::Query ? CommitMode::Query : CommitMode::Commit,
         .version = old_header.version,
         .expiry = old_header.expiry};
-    const bool is_new = is_new_key(OutcomeBatch::Id::for_fences(header.expiry, header.version),
-                                   get_fence_key(header, record));
-    if (apply_command(view_bytes(header), view_bytes(edge)) == Outcome::Applied && is_new &&
-        old_header.uses_add_records != 0) {
-      const bool is_deletion = flags.is_add == 0;
-      batch_.add_mutation({RowFamily::General, is_deletion,
-                           get_add_record_key(section.get_position_key(link).view()).view(),
-                           is_deletion ? "" : view_bytes(header.version)});
-    }
+    apply_command(view_bytes(header), view_bytes(edge));
+    commits_.add_edge(header, view_bytes(edge));
     return true;
   }
 
@@ -193,10 +282,13 @@ class Translator {
     ForwardList list(rows_, range_, state_.intents, {header.type, Direction::Out, edge.source});
     if (can_undo_change(decision) && !list.load_list()) return false;
     edge.is_indexed = static_cast<uint64_t>(list.is_indexed());
-    apply_command(view_bytes(FinalizeHeader{CommandKind::Finalize, decision, header.type, 1,
-                                            header.version, header.expiry}),
-                  view_bytes(edge));
+    const FinalizeHeader finalization{CommandKind::Finalize, decision,     header.type, 1,
+                                      header.version,        header.expiry};
+    apply_command(view_bytes(finalization), view_bytes(edge));
+    finalizations_.add_edge(finalization, view_bytes(edge));
     index_if_full(list);
+    // The intents of the later edges would be gone before the index is built.
+    if (!index_commands_.empty()) flush_commands();
     return true;
   }
 
@@ -218,49 +310,31 @@ class Translator {
     for (size_t offset = 0; offset < suffixes.size(); offset += link_size_bytes) {
       if (suffixes.substr(offset, link_size_bytes) == added_suffix) return;
     }
-    apply_command(format_index_command(list.get_id(), std::string(suffixes).append(added_suffix)));
+    apply_command(index_commands_.emplace_back(
+        format_index_command(list.get_id(), std::string(suffixes).append(added_suffix))));
   }
 
   ShardState& state_;
   const KeyRange& range_;
   const ClusterTime watermark_;
-  storage::RowReader& rows_;
-  storage::MutationBatch& batch_;
+  MutableRows& rows_;
+  std::vector<std::string>& output_;
+  storage::MutationBatch batch_;
+
+  ByteBuffer fields_;  // Of a Begin.
+  CommandBuilder<BeginHeader> begins_;
+  CommandBuilder<BeginHeader> skipped_restores_;
+  CommandBuilder<PrepareHeader> prepares_;
+  CommandBuilder<CommitHeader> commits_;
+  CommandBuilder<FinalizeHeader> finalizations_;
+  std::vector<std::string> index_commands_;
 };
 
 }  // namespace
 
-kv::LegacyProgress apply_graph_command(kv::StateMachine& machine, std::string_view command,
-                                       storage::RowReader& rows, storage::MutationBatch& batch) {
-  ShardState& state = dynamic_cast<GraphStateMachine&>(machine).get_state();
-  LegacyCommandProgress& progress = state.legacy_progress;
-  // All edges of a command share it, although each can raise it.
-  if (progress.edge_index == 0) progress.expiry_watermark = state.get_expiry_watermark();
-  Translator translator(state, rows, batch);
-  if (load_value<Step>(command.data()) == Step::ConfirmById) {
-    translator.apply_command(view_bytes(CommandKind::ConfirmIntents), command.substr(sizeof(Step)));
-    return kv::LegacyProgress::Finished;
-  }
-  const auto header = load_value<CommandHeader>(command.data());
-  const std::string_view body = command.substr(sizeof(header));
-  if (header.step == Step::Seal) {
-    translator.apply_command(view_bytes(CommandKind::Seal), body);
-  } else if (header.step == Step::Unseal) {
-    translator.apply_command(view_bytes(CommandKind::Unseal));
-  } else if (header.step == Step::ClaimType) {
-    translator.apply_command(view_bytes(ClaimTypeHeader{
-        .records_claim = header.is_add, .type = header.type, .name_hash = header.version}));
-  } else if (header.step == Step::UpdateLoss) {
-    translator.update_loss(decode_trusted<StoredLossUpdate>(body));
-  } else if (header.edge_count > 0) {
-    const auto record = load_value<EdgeRecord>(&body[progress.edge_index * sizeof(EdgeRecord)]);
-    if (!translator.apply_edge(header, record, body.substr(header.edge_count * sizeof(record)))) {
-      return kv::LegacyProgress::Blocked;
-    }
-    if (++progress.edge_index < header.edge_count) return kv::LegacyProgress::Advanced;
-    progress.edge_index = 0;
-  }
-  return kv::LegacyProgress::Finished;
+bool translate_graph_command(std::string_view command, ShardState& state, MutableRows& rows,
+                             std::vector<std::string>& output) {
+  return Translator(state, rows, output).translate_command(command);
 }
 
 }  // namespace hivegraph::graph::legacy

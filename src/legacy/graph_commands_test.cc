@@ -1,6 +1,10 @@
 #include "legacy/graph_commands.h"
 
+#include <random>
+
+#include "base/codec.h"
 #include "graph/layout/link_rows.h"
+#include "graph/shard/graph_state_machine.h"
 #include "graph/testing/graph_fixture.h"
 
 namespace hivegraph::graph::legacy {
@@ -12,8 +16,26 @@ constexpr uint64_t time_ms = 1000;
 constexpr uint64_t loss_id = 77;
 const EdgeId edge = make_edge(1, 2);
 
-// The shard of the source of `edge` applies commands of store version 6, and then gets a leader of
-// this version.
+class StorageRows final : public MutableRows {
+ public:
+  StorageRows(TestStorage& storage, storage::RowReader& rows) : storage_(storage), rows_(rows) {}
+
+  void apply_batch(const storage::MutationBatch& batch) override { storage_.apply_batch(batch); }
+  std::optional<std::string_view> find_row(std::string_view key) override {
+    return rows_.find_row(key);
+  }
+  std::optional<size_t> read_rows(const storage::PackedRange& range, storage::KeyOrder order,
+                                  size_t limit, ByteBuffer& output) override {
+    return rows_.read_rows(range, order, limit, output);
+  }
+
+ private:
+  TestStorage& storage_;
+  storage::RowReader& rows_;
+};
+
+// The shard of the source of `edge` translates commands of store version 6, and then gets a leader
+// of this version.
 class GraphCommandsTest : public GraphFixture {
  protected:
   GraphCommandsTest() {
@@ -26,19 +48,51 @@ class GraphCommandsTest : public GraphFixture {
   static Key get_index_key() { return get_edge_key(edge, time_ms, SectionKind::Index); }
   TestShard& get_shard() { return find_shard(get_index_key().view()); }
 
-  kv::LegacyProgress apply_step(std::string_view command) {
-    storage::MutationBatch batch;
-    kv::LegacyProgress progress{};
-    wait_until([&] {
-      progress = apply_graph_command(*get_shard().machine, command, get_shard().get_rows(), batch);
-      return progress != kv::LegacyProgress::Blocked;
-    });
-    apply_batch(batch);
-    return progress;
+  ShardState& get_state() {
+    return dynamic_cast<GraphStateMachine&>(*get_shard().machine).get_state();
   }
 
+  std::vector<std::string> translate_command(std::string_view command) {
+    StorageRows rows(*this, get_shard().get_rows());
+    std::vector<std::string> translation;
+    EXPECT_TRUE(translate_graph_command(command, get_state(), rows, translation));
+    return translation;
+  }
+
+  // Also expects a replica that applies the translation to reach the same rows and state.
   void apply_command(std::string_view command) {
-    while (apply_step(command) != kv::LegacyProgress::Finished) evict_keys();
+    const std::unique_ptr<LeaderContext> context;
+    GraphStateMachine replica(get_shard(), small_options, context,
+                              std::make_shared<ReactorMemory>());
+    replica.load_state(std::string(get_shard().machine->save_state()));
+    TestStorage replica_storage;
+    replica_storage.packed_rows = packed_rows;
+    replica_storage.general_rows = general_rows;
+    storage::MutationBatch batch;
+    for (const std::string& translated : translate_command(command)) {
+      replica.apply_command(translated, /*responder=*/nullptr, batch);
+    }
+    replica_storage.apply_batch(batch);
+    const auto remove_tombstones = [](Rows rows) {
+      std::erase_if(rows, [](const auto& row) { return is_tombstone_key(row.first); });
+      return rows;
+    };
+    ASSERT_EQ(replica_storage.packed_rows, packed_rows);
+    ASSERT_EQ(remove_tombstones(replica_storage.general_rows), remove_tombstones(general_rows));
+    ASSERT_EQ(list_intents(replica.get_state()), list_intents(get_state()));
+    ASSERT_EQ(replica.get_state().last_version, get_state().last_version);
+    ASSERT_EQ(encode(replica.get_state().loss_set), encode(get_state().loss_set));
+  }
+
+  static std::set<std::string> list_intents(ShardState& state) {
+    std::set<std::string> intents;
+    for (const Intent* intent : state.intents.list_intents()) {
+      intents.insert(fmt::format("{} {} {} {} {} {} {}", static_cast<uint64_t>(intent->id),
+                                 intent->edge.target, intent->version, intent->time_ms,
+                                 bool{intent->is_add}, bool{intent->is_repair},
+                                 bool{intent->is_restore}));
+    }
+    return intents;
   }
 
   std::string format_write(CommandHeader header, const std::vector<uint64_t>& targets = {2},
@@ -109,49 +163,58 @@ TEST_F(GraphCommandsTest, RemovalFindsTheStoredTimeAndItsAbortRestoresTheEdge) {
   expect_edge_time(edge, time_ms + 5);
 }
 
-TEST_F(GraphCommandsTest, BuildsTheIndexInTheStepThatFillsTheList) {
-  const std::string command = format_write({.is_add = 1}, {2, 3, 3, 4, 5, 6});
-  std::vector<size_t> row_counts;
-  for (bool is_finished = false; !is_finished;) {
-    is_finished = apply_step(command) == kv::LegacyProgress::Finished;
-    row_counts.push_back(count_index_rows());
+TEST_F(GraphCommandsTest, BuildsTheIndexAtTheEdgeThatFillsTheList) {
+  apply_command(format_write({.is_add = 1}, {2, 3, 3, 4}));
+  EXPECT_EQ(count_index_rows(), 0);
+  apply_command(format_write({.is_add = 1, .version = 10}, {5, 6}));
+  EXPECT_EQ(count_index_rows(), 5);
+}
+
+TEST_F(GraphCommandsTest, TranslationOfRandomCommandsHasTheEffectOfTheirEdges) {
+  std::mt19937_64 random(1);
+  for (uint64_t sequence = 0; sequence < 30'000 && !HasFailure(); sequence += 10) {
+    if (random() % 200 == 0) apply_update(static_cast<LossPhase>(random() % 3));
+    std::vector<uint64_t> targets(1 + (random() % 5));
+    for (uint64_t& target : targets) target = 2 + (random() % 5);
+    const auto intents = get_state().intents.list_intents();
+    if (intents.empty() || random() % 3 == 0) {
+      const uint8_t is_repair = random() % 4 == 0 ? 1 : 0;
+      const uint8_t has_properties = is_repair == 0 && random() % 4 == 0 ? 1 : 0;
+      CommandHeader header{.is_repair = is_repair, .has_properties = has_properties};
+      header.is_add = random() % 2;
+      header.skips_restore = random() % 2;
+      header.version = sequence;
+      apply_command(format_write(header, targets, has_properties != 0 ? "value" : ""));
+    } else {
+      apply_command(format_write({.step = random() % 2 == 0 ? Step::Abort : Step::Confirm,
+                                  .version = intents[random() % intents.size()]->version},
+                                 targets));
+    }
+    // Without this, the aborts would raise the watermark beyond every later expiry.
+    if (get_state().intents.list_intents().empty()) get_state().last_version = 0;
   }
-  EXPECT_THAT(row_counts, ElementsAre(0, 0, 0, 0, 4, 5));
 }
 
 TEST_F(GraphCommandsTest, CommandThatACheckpointDividedGivesAllEdgesOneVersion) {
-  const std::string command = format_write({.is_add = 1}, {2, 3, 4, 5, 6, 7, 8});
+  const std::vector<uint64_t> targets = {2, 3, 4, 5, 6, 7, 8};
+  const std::string command = format_write({.is_add = 1}, targets);
   const std::string initial_state(get_shard().machine->save_state());
+  const ClusterTime watermark = get_state().get_expiry_watermark();
   apply_command(command);
-  const std::string expected_state(get_shard().machine->save_state());
-  const Rows expected_rows = std::exchange(packed_rows, {});
+  const std::set<std::string> expected_intents = list_intents(get_state());
+  const Rows expected_rows = packed_rows;
 
-  replace_leader(get_shard(), initial_state);
-  while (apply_step(command) != kv::LegacyProgress::Finished) {
-    EXPECT_GT(get_shard().machine->get_applied_step_count(), 0);
+  for (uint32_t edge_count = 1; edge_count < targets.size(); ++edge_count) {
+    packed_rows.clear();
+    replace_leader(get_shard(), initial_state);
+    translate_command(format_write({.is_add = 1}, {targets.begin(), targets.begin() + edge_count}));
+    get_state().legacy_progress = {edge_count, watermark};
     replace_leader(get_shard());
+    translate_command(command);
+    EXPECT_EQ(packed_rows, expected_rows);
+    EXPECT_EQ(list_intents(get_state()), expected_intents);
+    EXPECT_EQ(get_state().legacy_progress.edge_index, 0);
   }
-  EXPECT_EQ(packed_rows, expected_rows);
-  const auto get_last_version = [](std::string_view state) {
-    return load_value<uint64_t>(&state[sizeof(uint32_t)]);
-  };
-  EXPECT_EQ(get_last_version(expected_state),
-            get_shard().shard_time.time_since_epoch().count() + 1);
-  EXPECT_EQ(get_last_version(std::string(get_shard().machine->save_state())),
-            get_last_version(expected_state));
-}
-
-TEST_F(GraphCommandsTest, StateOfVersion6CanHavePropertiesOfAnyType) {
-  struct StoredState {
-    uint64_t last_version = 0;
-  };
-  ASSERT_TRUE(add_edge(edge, time_ms, "value").value());
-  simulation.run_for(200ms);
-  replace_leader(get_shard(), encode(StoredState{}));
-  EXPECT_EQ(get_edge(edge).value().second, "value");
-  EXPECT_TRUE(remove_edge(edge).value());
-  simulation.run_for(200ms);
-  EXPECT_EQ(count_rows(), 0);
 }
 
 TEST_F(GraphCommandsTest, LoggedRepairStillHonorsALoggedRemoval) {

@@ -3,17 +3,32 @@
 #include <absl/strings/escaping.h>
 #include <xxhash.h>
 
+#include "base/logging.h"
 #include "graph/layout/link_rows.h"
 #include "legacy/block_list.h"
+#include "storage/key_ranges.h"
+#include "storage/repeated_read.h"
 
 namespace hivegraph::legacy {
 namespace {
 
 using graph::Section;
-using graph::legacy::BlockList;
 using storage::RowFamily;
 
 constexpr size_t read_batch_bytes = mebibyte;
+
+// Identifies a sequence of rows.
+struct RowDigest {
+  void add_row(std::string_view key, std::string_view value) {
+    ++row_count;
+    hash = XXH3_64bits_withSeed(key.data(), key.size(), hash);
+    if (!value.empty()) hash = XXH3_64bits_withSeed(value.data(), value.size(), hash);
+  }
+  bool operator==(const RowDigest&) const = default;
+
+  uint64_t row_count = 0;
+  uint64_t hash = 0;
+};
 
 absl::Status describe_loss(std::string_view key, std::string_view problem) {
   return absl::DataLossError(
@@ -25,19 +40,24 @@ absl::Status describe_loss(std::string_view key, std::string_view problem) {
 class RowConverter {
  public:
   RowConverter(slices::SliceDirectory& directory, const KeyRange& range,
-               const slices::SliceLimits& limits)
-      : range_(range), builder_(directory, range, limits) {}
+               const slices::SliceLimits& limits, graph::PropertyTypes& property_types)
+      : range_(range), builder_(directory, range, limits), property_types_(property_types) {}
+
+  const RowDigest& get_digest(RowFamily family) const { return digests_[family]; }
 
   absl::Status add_value(std::string_view key, std::string_view value) {
-    if (!key.starts_with(graph::key_space_prefix) || key.size() > graph::position_key_size_bytes) {
+    if (!key.starts_with(graph::key_space_prefix)) return add_row(RowFamily::General, key, value);
+    if (key.size() > graph::position_key_size_bytes) {
+      if (is_obsolete_key(key)) return absl::OkStatus();
+      property_types_.types.insert(Section::from_key(key).get_type());
       return add_row(RowFamily::General, key, value);
     }
     if (key.size() == graph::section_key_size_bytes || key == range_.start) {
       RETURN_IF_ERROR(check_list_end());
-      if (!BlockList::is_header(value)) return describe_loss(key, "is not a list header");
+      if (!graph::legacy::is_list_header(value)) return describe_loss(key, "is not a list header");
       header_key_ = key;
-      missing_link_count_ = load_value<BlockList::Summary>(value.data()).link_count;
-      return add_links(key, BlockList::get_header_links(value));
+      missing_link_count_ = graph::legacy::get_header_link_count(value);
+      return add_links(key, graph::legacy::get_header_links(value));
     }
     if (header_key_.empty() || !Section::from_key(header_key_).parse_position_key(key)) {
       return describe_loss(key, "is a block without a header");
@@ -45,10 +65,9 @@ class RowConverter {
     return add_links(key, value);
   }
 
-  absl::StatusOr<ConvertedShard> finish() {
+  absl::StatusOr<slices::ShardImage> finish_image() {
     RETURN_IF_ERROR(check_list_end());
-    ASSIGN_OR_RETURN(slices::ShardImage image, builder_.finish({}, {}, ""));
-    return ConvertedShard{std::move(image), digests_};
+    return builder_.finish({}, {}, "");
   }
 
  private:
@@ -87,6 +106,7 @@ class RowConverter {
 
   const KeyRange& range_;
   slices::ShardBuilder builder_;
+  graph::PropertyTypes& property_types_;
   slices::ByFamily<RowDigest> digests_;
   std::string header_key_;
   size_t missing_link_count_ = 0;  // Of the list of `header_key_`.
@@ -122,37 +142,79 @@ absl::StatusOr<RowDigest> read_digest(slices::SliceDirectory& directory,
   return sink.digest;
 }
 
-}  // namespace
-
-void RowDigest::add_row(std::string_view key, std::string_view value) {
-  ++row_count;
-  hash = XXH3_64bits_withSeed(key.data(), key.size(), hash);
-  if (!value.empty()) hash = XXH3_64bits_withSeed(value.data(), value.size(), hash);
-}
-
-absl::StatusOr<ConvertedShard> convert_rows(const storage::EngineSnapshot& source,
-                                            const KeyRange& range,
-                                            slices::SliceDirectory& directory,
-                                            const slices::SliceLimits& limits) {
-  RowConverter converter(directory, range, limits);
-  absl::Status status;
-  RETURN_IF_ERROR(source.scan(range, [&](std::string_view key, std::string_view value) {
-    status = converter.add_value(key, value);
-    return status.ok();
-  }));
-  RETURN_IF_ERROR(status);
-  ASSIGN_OR_RETURN(ConvertedShard shard, converter.finish());
+// Returns DataLoss if `source` is damaged, or the blocks of a list contradict its header.
+absl::StatusOr<slices::ShardImage> convert_range(const RowSource& source, const KeyRange& range,
+                                                 slices::SliceDirectory& directory,
+                                                 const slices::SliceLimits& limits,
+                                                 graph::PropertyTypes& property_types) {
+  RowConverter converter(directory, range, limits, property_types);
+  RETURN_IF_ERROR(source.changes.scan_values(
+      source.engine, range, std::bind_front(&RowConverter::add_value, &converter)));
+  ASSIGN_OR_RETURN(slices::ShardImage image, converter.finish_image());
   for (const RowFamily family : slices::row_families) {
-    const absl::StatusOr<RowDigest> digest = read_digest(directory, shard.image.slices[family]);
+    const absl::StatusOr<RowDigest> digest = read_digest(directory, image.slices[family]);
     // Not DataLoss, because the source is intact.
-    if (!digest.ok() || *digest != shard.digests[family]) {
+    if (!digest.ok() || *digest != converter.get_digest(family)) {
       return absl::InternalError(
           fmt::format("the converted files do not hold the {} rows written: {}",
-                      shard.digests[family].row_count,
+                      converter.get_digest(family).row_count,
                       digest.ok() ? "they differ" : digest.status().ToString()));
     }
   }
-  return shard;
+  return image;
+}
+
+// Extends the slices of `image` to `end` by ones that every read finds damaged.
+absl::Status append_lost_slices(slices::SliceDirectory& directory, const std::string& end,
+                                slices::ShardImage& image) {
+  if (image.range.end == end) return absl::OkStatus();
+  slices::FileWriter file(directory, slices::FileKind::Base);
+  slices::SliceImage slice{{std::exchange(image.range.end, end), end}};
+  ASSIGN_OR_RETURN(slice.page_table, file.append_extent("lost before the conversion"));
+  ++slice.page_table.checksum;
+  for (std::vector<slices::SliceImage>& slices : image.slices) slices.push_back(slice);
+  image.is_damaged = true;
+  return file.finish().status();
+}
+
+std::vector<KeyRange> list_intact_ranges(const RowSource& source, const KeyRange& range) {
+  std::vector<KeyRange> ranges = {range};
+  const bool has_lists = range.start.starts_with(graph::key_space_prefix);
+  for (const KeyRange& damaged : storage::intersect_ranges({range}, source.damaged_ranges)) {
+    storage::subtract_range(ranges, has_lists ? graph::extend_to_whole_lists(damaged) : damaged);
+  }
+  return ranges;
+}
+
+}  // namespace
+
+bool is_obsolete_key(std::string_view key) {
+  return key.starts_with(graph::key_space_prefix) &&
+         (graph::is_tombstone_key(key) || graph::is_add_record_key(key));
+}
+
+absl::StatusOr<ConvertedRows> convert_rows(const RowSource& source, const KeyRange& range,
+                                           slices::SliceDirectory& directory,
+                                           const slices::SliceLimits& limits) {
+  ConvertedRows rows{{.range = {range.start, range.start}}};
+  slices::ShardImage& image = rows.image;
+  for (const KeyRange& intact : list_intact_ranges(source, range)) {
+    auto part = storage::repeat_on_data_loss(
+        [&] { return convert_range(source, intact, directory, limits, rows.property_types); });
+    if (absl::IsDataLoss(part.status())) {
+      log_error("cannot convert the keys from {:?} to {:?}: {}", intact.start, intact.end,
+                std::string(part.status().message()));
+      continue;
+    }
+    RETURN_IF_ERROR(part.status());
+    RETURN_IF_ERROR(append_lost_slices(directory, intact.start, image));
+    for (const RowFamily family : slices::row_families) {
+      std::ranges::move(part->slices[family], std::back_inserter(image.slices[family]));
+    }
+    image.range.end = intact.end;
+  }
+  RETURN_IF_ERROR(append_lost_slices(directory, range.end, image));
+  return rows;
 }
 
 }  // namespace hivegraph::legacy

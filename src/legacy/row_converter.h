@@ -1,36 +1,34 @@
 // Turns one shard's values in the old engines into the base files of a slice store.
 #pragma once
 
+#include "graph/shard/property_types.h"
+#include "legacy/change_files.h"
 #include "slices/base_file.h"
-#include "storage/engine.h"
 
 namespace hivegraph::legacy {
 
-// Identifies a sequence of rows.
-struct RowDigest {
-  void add_row(std::string_view key, std::string_view value);
-  bool operator==(const RowDigest&) const = default;
-
-  uint64_t row_count = 0;
-  uint64_t hash = 0;
+struct RowSource {
+  const EngineReader& engine;
+  const ChangeSet& changes;
+  const std::vector<KeyRange>& damaged_ranges;
 };
 
-struct ConvertedShard {
-  slices::ShardImage image;  // The caller sets its ID, lane and state.
-  // Equal on all replicas with the same logical rows, whatever their blocks and pages.
-  slices::ByFamily<RowDigest> digests;
+struct ConvertedRows {
+  slices::ShardImage image;  // Without an ID, a lane and a state.
+  graph::PropertyTypes property_types;
 };
 
-// Each BlockList becomes packed rows, and every other value a general row. `range` must be exactly
-// the shard's, because a boundary determines where a header is stored, and `source` must include
-// its change files. The new files are synced, read back and compared with what was read from
-// `source`.
+// Whether only the old commands read or wrote `key`. Such a value becomes no row.
+bool is_obsolete_key(std::string_view key);
+
+// Each list becomes packed rows, and every other value a general row. `range` must be exactly the
+// shard's, because a boundary determines where a list's header is stored. The new files are synced,
+// read back and compared with what was read from `source`; a difference returns Internal.
 //
-// Returns DataLoss if `source` is damaged, or the blocks of a list contradict its header, and
-// Internal if the files differ from it. No file is kept after an error. Blocks, in bounded memory.
-absl::StatusOr<ConvertedShard> convert_rows(const storage::EngineSnapshot& source,
-                                            const KeyRange& range,
-                                            slices::SliceDirectory& directory,
-                                            const slices::SliceLimits& limits = {});
+// The keys that are damaged in `source`, with the rest of their lists, become slices that fail
+// their checksum, and the image is marked damaged. Blocks, in bounded memory.
+absl::StatusOr<ConvertedRows> convert_rows(const RowSource& source, const KeyRange& range,
+                                           slices::SliceDirectory& directory,
+                                           const slices::SliceLimits& limits);
 
 }  // namespace hivegraph::legacy

@@ -16,13 +16,14 @@ class PageCache;
 struct PageUsage {
   static constexpr uint64_t max_hit_count = 7;
   static constexpr int time_bit_count = 30;
+  static constexpr int entry_index_bit_count = 26;  // Limits one cache to 256 GiB.
 
   uint64_t access_time : time_bit_count;
   uint64_t hit_count : 3;
   uint64_t kind : 4;
   // The next access repeats the read that missed, so it is no hit.
   uint64_t awaits_retry : 1;
-  uint64_t entry_index : 26;
+  uint64_t entry_index : entry_index_bit_count;
 };
 
 // The cached pages of one base, by page index. Destroying it evicts them.
@@ -88,10 +89,14 @@ class PageCache {
   bool has_room_for(size_t size_bytes) const {
     return get_used_bytes() + size_bytes <= capacity_bytes_;
   }
+  // Evicts tail pages, unless they are few, recent or read all the time, until has_room_for() is
+  // true. Returns whether it is.
+  bool evict_tail_pages(size_t size_bytes);
   // The usage of a page that is read all the time.
   PageUsage create_frequent_usage() const { return {time_, PageUsage::max_hit_count}; }
   // The sum of the sizes of all hits.
   uint64_t get_accessed_bytes() const { return accessed_bytes_; }
+  uint64_t get_hit_count() const { return access_count_; }
   uint64_t get_eviction_count() const { return eviction_count_; }
 
  private:
@@ -154,11 +159,12 @@ class PageCache {
   std::vector<uint32_t>
       free_frames_;  // Can also hold indexes beyond `frames_`, which are obsolete.
   size_t free_frame_count_ = 0;
+  size_t tail_search_frame_ = 0;
   std::vector<Entry> large_pages_;
   size_t large_page_bytes_ = 0;
 
   uint32_t time_ = 0;  // Advances with accesses and insertions.
-  uint32_t access_count_ = 0;
+  uint64_t access_count_ = 0;
   uint64_t accessed_bytes_ = 0;
   // A page that was accessed since the previous epoch began is evicted only as a last resort,
   // because an operation that is waiting for other pages may need it again.

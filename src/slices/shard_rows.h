@@ -17,11 +17,7 @@ enum class ShardRole : uint8_t {
   Leader,    // Opens its slices and prefetches their pages.
 };
 
-// The progress of a count across its misses.
-struct CountCursor {
-  std::string resume_key;
-  uint64_t row_count = 0;
-};
+using storage::CountCursor;
 
 struct KeySample {
   std::string key;
@@ -31,6 +27,10 @@ struct KeySample {
 struct ShardSize {
   uint64_t base_bytes = 0;
   uint64_t delta_bytes = 0;
+  // The logical size, which does not depend on how well the pages compress. A delta does not tell
+  // whether its row existed, and a split does not read, so it can be off by `uncertain_bytes`.
+  uint64_t row_bytes = 0;
+  uint64_t uncertain_bytes = 0;
 };
 
 // The rows and the opaque state of one replica. Its SliceStore owns it. Not thread-safe, and no
@@ -50,16 +50,21 @@ class ShardRows final : public storage::RowReader {
   const KeyRange& get_range() const { return range_; }
   // Of the manifest from which the shard was recovered. It reflects the log records before it.
   uint64_t get_recovered_log_position() const { return recovered_log_position_; }
+  // Takes time in proportion to the number of slices.
   ShardSize estimate_size() const;
+  // Rewrites the slices that make the size uncertain, soon.
+  void request_rewrites();
   size_t get_slice_count() const;
 
   ShardRole get_role() const { return role_; }
   // To prepare a planned transfer, make the shard a leader before it serves.
   void set_role(ShardRole role);
+  // Whether the shard is a leader whose prefetch has ended.
+  bool is_warm() const;
 
   // Each later checkpoint and snapshot includes the state.
-  void set_state(std::string state);
-  const std::string& get_state() const { return *state_; }
+  void set_state(absl::Cord state) { state_ = std::move(state); }
+  const absl::Cord& get_state() const { return state_; }
 
   // A damaged shard answers no read. It keeps its files until it is replaced or removed.
   bool is_damaged() const { return is_damaged_; }
@@ -71,14 +76,14 @@ class ShardRows final : public storage::RowReader {
   std::optional<size_t> read_rows(const storage::PackedRange& range, KeyOrder order, size_t limit,
                                   ByteBuffer& output) override;
   // Needs an instant at which no page of the range has new deltas and is uncached. Continual writes
-  // all over a long range can postpone that, but not the result of the overload with a cursor.
+  // all over a long range can postpone that, but not the result of continue_count().
   std::optional<uint64_t> count_rows(const storage::PackedRange& range) override;
-  // Continues at `cursor`, which the caller keeps across misses. Like a paged scan, it counts each
-  // row as of some instant between the first call and the last.
-  std::optional<uint64_t> count_rows(const storage::PackedRange& range, CountCursor& cursor);
+  std::optional<uint64_t> continue_count(const storage::PackedRange& range,
+                                         CountCursor& cursor) override;
   std::optional<uint64_t> estimate_row_count(const storage::PackedRange& range) override;
   std::optional<std::vector<storage::RowSample>> sample_rows(const storage::PackedRange& range,
                                                              size_t max_count) override;
+  void prefetch_rows(std::span<const std::string_view> keys) override;
 
   enum class ScanEnd : uint8_t { EndOfRange, EndedBySink, Missed };
   // After a miss, `sink` has received the first rows, so the caller can resume after the last one.
@@ -87,6 +92,8 @@ class ShardRows final : public storage::RowReader {
   // Returns up to `max_count` ascending keys that divide the rows in `bounds` about evenly.
   std::optional<std::vector<KeySample>> sample_keys(RowFamily family, const KeyBounds& bounds,
                                                     size_t max_count);
+  // Returns a key that about halves ShardSize::row_bytes, or an empty one if none divides the rows.
+  std::optional<std::string> find_median_key();
 
   // A key that a read is about to start at, or that a batch is about to change.
   struct KeyHint {
@@ -95,10 +102,14 @@ class ShardRows final : public storage::RowReader {
     bool is_read;
     std::string_view key;  // For a range of packed rows, its prefix suffices.
   };
+  // Takes a key of the size of a packed key, or of its prefix, to be of the packed family.
+  KeyHint create_hint(std::string_view key, bool is_read) const;
   // Loads what those operations need into the processor's cache. One operation makes five dependent
   // cache misses, and this overlaps those of several. It changes nothing and starts no disk read.
   static void prefetch_keys(std::span<const KeyHint> hints);
 
+  // Returns whether a read of this shard has missed since the previous call.
+  bool take_miss() { return std::exchange(has_missed_, false); }
   // Runs `on_loaded` in a later callback, once the loads of the store's last miss have ended, or
   // when memory permits a retry. It runs even if this shard has been damaged, replaced or destroyed
   // by then. If the retry misses, call this again within `on_loaded`: that identifies the
@@ -149,18 +160,20 @@ class ShardRows final : public storage::RowReader {
   ScanEnd count_span(const PageSpan& span, CountMode mode, CountCursor& cursor,
                      size_t& resolve_budget);
   void request_count_pages(const PageSpan& span, uint32_t page, CountMode mode);
+  void begin_miss();
   void begin_page_miss();
 
   StoreCore& core_;
   SliceLoader& loader_;
   ByFamily<SliceList> slices_;  // In key order. They cover `range_` exactly.
   bool is_damaged_ = false;
+  bool has_missed_ = false;
   ShardRole role_ = ShardRole::Follower;
   size_t merge_work_ = 0;  // Deltas that reads have merged since the last fold.
   const ShardId id_;
   Lane lane_{};
   KeyRange range_;
-  std::shared_ptr<const std::string> state_;
+  absl::Cord state_;
   uint64_t recovered_log_position_ = 0;
 };
 

@@ -6,8 +6,9 @@ namespace {
 // Gives `image` the part `numerator / denominator` of its parent's estimates.
 void scale_estimates(SliceImage& image, uint64_t numerator, uint64_t denominator) {
   // `delta_bytes` and `deletion_bytes` stay, because opening either half reads all the chunks.
-  for (uint64_t* estimate :
-       {&image.base_bytes, &image.base_row_count, &image.fence_bytes, &image.deletion_count}) {
+  for (uint64_t* estimate : {&image.base_bytes, &image.base_row_count, &image.base_row_bytes,
+                             &image.large_page_count, &image.large_page_bytes, &image.fence_bytes,
+                             &image.put_count, &image.put_bytes, &image.deletion_count}) {
     *estimate = (*estimate * numerator + denominator - 1) / denominator;
   }
 }
@@ -40,8 +41,8 @@ void Slice::append_delta(const Delta& delta) {
   open_chunk.resize(open_chunk.size() + size_bytes);
   delta.encode_to(open_chunk.data() + open_chunk.size() - size_bytes);
   image.delta_bytes += size_bytes;
-  image.deletion_count += delta.is_deletion ? 1 : 0;
-  image.deletion_bytes += delta.is_deletion ? size_bytes : 0;
+  ++(delta.is_deletion ? image.deletion_count : image.put_count);
+  (delta.is_deletion ? image.deletion_bytes : image.put_bytes) += size_bytes;
   if (open) open->add_delta(delta);
   if (tails.empty()) return;
   std::erase_if(tails, [](const auto& tail) { return tail.expired(); });
@@ -62,7 +63,7 @@ void Slice::attach_open_slice(std::shared_ptr<OpenSlice> open_slice) {
 }
 
 std::pair<std::shared_ptr<Slice>, std::shared_ptr<Slice>> Slice::split_at(std::string_view key,
-                                                                          PageCache& cache) {
+                                                                          PageCache* cache) {
   const auto left = std::make_shared<Slice>(capture_image(), family);
   const auto right = std::make_shared<Slice>(image, family);
   left->image.range.end = right->image.range.start = key;
@@ -86,7 +87,7 @@ std::pair<std::shared_ptr<Slice>, std::shared_ptr<Slice>> Slice::split_at(std::s
   scale_estimates(left->image, 2 * (boundary_page - first_page) + 1, half_page_count);
   scale_estimates(right->image, 2 * (last_page - boundary_page) + 1, half_page_count);
   right->attach_open_slice(
-      std::make_shared<OpenSlice>(open->base, std::make_unique<CachedPages>(cache, 0)));
+      std::make_shared<OpenSlice>(open->base, std::make_unique<CachedPages>(*cache, 0)));
   open->index.split_into(boundary_page, right->open->index);
   open->pages->split_into(boundary_page, *right->open->pages);
   left->attach_open_slice(std::move(open));

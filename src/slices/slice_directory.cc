@@ -9,6 +9,8 @@
 #include "base/codec.h"
 #include "base/containers.h"
 #include "base/logging.h"
+#include "slices/commit_record.h"
+#include "slices/parity.h"
 #include "storage/repeated_read.h"
 
 namespace hivegraph::slices {
@@ -64,6 +66,52 @@ SliceDirectory::SliceDirectory(Runtime& runtime, SliceDirectoryOptions options)
                                                    Runtime::JobPriority::Foreground)),
       committed_files_(runtime.get_reactor_count()) {}
 
+SliceDirectory::SliceDirectory(Runtime& runtime, std::string path, Executor& executor)
+    : runtime_(runtime),
+      options_{.path = std::move(path)},
+      file_system_(runtime.get_file_system()),
+      read_executor_(executor),
+      checkpoint_executor_(executor),
+      background_executor_(executor),
+      is_read_only_(true) {}
+
+absl::StatusOr<std::unique_ptr<SliceDirectory>> SliceDirectory::open_read_only(
+    Runtime& runtime, std::string path, Executor& executor, std::vector<Manifest>& manifests) {
+  ASSIGN_OR_RETURN(const auto names, runtime.get_file_system().list_directory(path));
+  std::unique_ptr<SliceDirectory> directory(new SliceDirectory(runtime, std::move(path), executor));
+  RETURN_IF_ERROR(directory->salvage_manifests(names));
+  directory->mark_shards_without_files(names);
+  manifests = std::move(directory->recovered_manifests_);
+  return directory;
+}
+
+// Two generations coexist only during a start, when both hold the same shards. So without the
+// layout, any manifest that has a shard describes it correctly.
+absl::Status SliceDirectory::salvage_manifests(std::span<const std::string> names) {
+  std::string prefix(manifest_prefix);
+  if (const auto bytes = read_mirrored_file(file_system_, join_path(layout_name)); bytes.ok()) {
+    ASSIGN_OR_RETURN(const Layout layout, decode<Layout>(*bytes));
+    prefix += fmt::format("{}-", layout.generation);
+  }
+  absl::btree_set<ShardId> shard_ids;
+  for (const std::string& name : names) {
+    if (!name.starts_with(prefix) || name.ends_with(".tmp")) continue;
+    const auto bytes = read_mirrored_file(file_system_, join_path(name));
+    if (absl::IsFailedPrecondition(bytes.status())) return bytes.status();
+    if (!bytes.ok()) {
+      log_warning("omitting the replicas of one reactor: {}", bytes.status().ToString());
+      continue;
+    }
+    ASSIGN_OR_RETURN(Manifest manifest, decode_manifest(*bytes, [](const StoredFile& file) {
+                       return std::make_shared<const StoredFile>(file);
+                     }));
+    std::erase_if(manifest.shards,
+                  [&](const ShardImage& shard) { return !shard_ids.insert(shard.id).second; });
+    recovered_manifests_.push_back(std::move(manifest));
+  }
+  return absl::OkStatus();
+}
+
 absl::StatusOr<std::unique_ptr<SliceDirectory>> SliceDirectory::open(
     Runtime& runtime, SliceDirectoryOptions options) {
   std::unique_ptr<SliceDirectory> directory(new SliceDirectory(runtime, std::move(options)));
@@ -80,6 +128,7 @@ absl::Status SliceDirectory::recover_manifests() {
   } else if (std::ranges::any_of(names, is_stored_name)) {
     return absl::DataLossError(fmt::format("'{}' is missing", join_path(layout_name)));
   }
+  RETURN_IF_ERROR(check_commit_record());
   // The layout is durable before any other file exists, so its absence beside them is always
   // damage. A crashed process can have left the first one visible but not durable.
   if (generation_ == 0) {
@@ -93,12 +142,15 @@ absl::Status SliceDirectory::recover_manifests() {
   // A crashed process can have left a rename that is visible but not durable.
   ++generation_;
   for (size_t index = 0; index < recovered_manifests_.size(); ++index) {
-    RETURN_IF_ERROR(commit_manifest(index, recovered_manifests_[index]).status());
+    RETURN_IF_ERROR(write_manifest(index, recovered_manifests_[index], /*sequence=*/0).status());
   }
-  const Layout layout{generation_, recovered_manifests_.size()};
-  RETURN_IF_ERROR(
-      write_mirrored_file(file_system_, join_path(layout_name), encode(layout)).status());
+  RETURN_IF_ERROR(write_layout());
   return delete_obsolete_files();
+}
+
+absl::Status SliceDirectory::write_layout() {
+  const Layout layout{generation_, runtime_.get_reactor_count()};
+  return write_mirrored_file(file_system_, join_path(layout_name), encode(layout)).status();
 }
 
 absl::Status SliceDirectory::read_manifests(std::span<const std::string> names) {
@@ -130,6 +182,22 @@ absl::Status SliceDirectory::read_manifests(std::span<const std::string> names) 
   return absl::OkStatus();
 }
 
+absl::Status SliceDirectory::check_commit_record() const {
+  if (options_.commit_record_path.empty()) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const std::vector<ManifestVersion> versions,
+                   read_commit_record(file_system_, options_.commit_record_path));
+  for (size_t index = 0; index < versions.size(); ++index) {
+    const bool has_manifest = index < recovered_manifests_.size();
+    const ManifestVersion found{generation_,
+                                has_manifest ? recovered_manifests_[index].sequence : 0};
+    if (found >= versions[index]) continue;
+    return absl::DataLossError(fmt::format("'{}' is missing or older than '{}' records",
+                                           join_path(get_manifest_name(index)),
+                                           options_.commit_record_path));
+  }
+  return absl::OkStatus();
+}
+
 absl::Status SliceDirectory::redistribute_shards() {
   const size_t reactor_count = runtime_.get_reactor_count();
   if (recovered_manifests_.size() == reactor_count) return absl::OkStatus();
@@ -153,7 +221,8 @@ absl::Status SliceDirectory::redistribute_shards() {
     Manifest& manifest = recovered_manifests_[index];
     manifest.log_position = min_log_position;
     if (options_.redistribute_reactor_state) {
-      manifest.reactor_state = options_.redistribute_reactor_state(old_manifests, index);
+      ASSIGN_OR_RETURN(manifest.reactor_state,
+                       options_.redistribute_reactor_state(old_manifests, index, reactor_count));
     }
   }
   return absl::OkStatus();
@@ -204,8 +273,21 @@ Manifest SliceDirectory::take_manifest(size_t reactor_index) {
 }
 
 absl::StatusOr<size_t> SliceDirectory::commit_manifest(size_t reactor_index, Manifest manifest) {
+  const uint64_t sequence = ++last_sequence_;
+  ASSIGN_OR_RETURN(const size_t size_bytes,
+                   write_manifest(reactor_index, std::move(manifest), sequence));
+  if (!options_.commit_record_path.empty()) {
+    RETURN_IF_ERROR(write_commit_record(file_system_, options_.commit_record_path, reactor_index,
+                                        {generation_, sequence}));
+  }
+  return size_bytes;
+}
+
+absl::StatusOr<size_t> SliceDirectory::write_manifest(size_t reactor_index, Manifest manifest,
+                                                      uint64_t sequence) {
   if (has_failed_) return absl::InternalError("an earlier disk operation has failed");
   manifest.next_file_id = next_file_id_;
+  manifest.sequence = sequence;
   auto files = list_files(manifest.shards);
   // If the write fails, a restart can find either manifest, so the files of both stay.
   auto& committed_files = committed_files_.at(reactor_index);
@@ -253,7 +335,8 @@ absl::StatusOr<OpenFile> SliceDirectory::open_for_reading(std::shared_ptr<const 
   const absl::Status status = file_system_.get_identity(get_path(*file)).status();
   // Without the directory, the disk is gone, which says nothing about one file.
   if (absl::IsNotFound(status)) {
-    RETURN_IF_ERROR(file_system_.get_identity(join_path(layout_name)).status());
+    const std::string path = is_read_only_ ? options_.path : join_path(layout_name);
+    RETURN_IF_ERROR(file_system_.get_identity(path).status());
   }
   RETURN_IF_ERROR(convert_absence_to_loss(status));
   return open_for_writing(std::move(file));
@@ -332,6 +415,10 @@ void SliceDirectory::stop_if_fatal(const absl::Status& status) {
 absl::StatusOr<FileExtent> FileWriter::append_extent(std::string_view bytes) {
   FileExtent extent{stored_file_, written_bytes_ + buffered_bytes_,
                     static_cast<uint32_t>(bytes.size()), compute_checksum(bytes)};
+  if (stored_file_->kind == FileKind::Deltas) {
+    parity_.resize(block_size_bytes);
+    add_to_parity(parity_, extent.offset, bytes);
+  }
   RETURN_IF_ERROR(append_bytes(bytes));
   return extent;
 }
@@ -363,6 +450,10 @@ absl::Status FileWriter::write_buffer() {
 }
 
 absl::StatusOr<uint64_t> FileWriter::finish() {
+  if (!parity_.empty()) {
+    const size_t padding_bytes = count_blocks(buffered_bytes_) * block_size_bytes - buffered_bytes_;
+    RETURN_IF_ERROR(append_bytes(std::string(padding_bytes, 0) + std::exchange(parity_, {})));
+  }
   if (buffered_bytes_ > 0) RETURN_IF_ERROR(write_buffer());
   if (file_.file) RETURN_IF_ERROR(file_.file->sync());
   file_ = {};

@@ -21,9 +21,11 @@ struct SliceDirectoryOptions {
   uint64_t disk_reserve_bytes = 64 * mebibyte;
   // If the reactor count has changed, returns the reactor state of each new reactor, given all the
   // old manifests. It may be null only if every reactor state is empty.
-  std::function<std::string(std::span<const Manifest> old_manifests, size_t reactor_index)>
+  std::function<absl::StatusOr<std::string>(std::span<const Manifest> old_manifests,
+                                            size_t reactor_index, size_t reactor_count)>
       redistribute_reactor_state;
   FileSystem* file_system = nullptr;  // Null selects that of the runtime.
+  std::string commit_record_path;     // Optional. See commit_record.h.
 };
 
 // An open file, which is not deleted before it is closed. Reads are thread-safe.
@@ -45,6 +47,11 @@ class SliceDirectory {
   // shard that lacks a file is marked damaged. Returns DataLoss if a manifest is lost. Blocks.
   static absl::StatusOr<std::unique_ptr<SliceDirectory>> open(Runtime& runtime,
                                                               SliceDirectoryOptions options);
+  // For a directory that no store uses. It changes no file, and no manifest may be committed.
+  // `manifests` receives each one that is readable, even if `layout` is not. Each shard is in only
+  // one. `executor` stands for all three executors. Blocks.
+  static absl::StatusOr<std::unique_ptr<SliceDirectory>> open_read_only(
+      Runtime& runtime, std::string path, Executor& executor, std::vector<Manifest>& manifests);
   SliceDirectory(const SliceDirectory&) = delete;
 
   // Returns what open() recovered for a reactor. Call it once for each.
@@ -52,6 +59,8 @@ class SliceDirectory {
   // Replaces the reactor's manifest durably, and returns its size. Its files must be synced. Calls
   // for one reactor must not overlap. Blocks.
   absl::StatusOr<size_t> commit_manifest(size_t reactor_index, Manifest manifest);
+  // Replaces both copies of the layout file. Calls must not overlap. Blocks.
+  absl::Status write_layout();
 
   // Allocates an ID. The file exists once it has been opened for writing.
   std::shared_ptr<StoredFile> allocate_file(FileKind kind);
@@ -70,6 +79,8 @@ class SliceDirectory {
   // Blocks.
   absl::Status delete_unreferenced_files();
 
+  // Blocks.
+  absl::StatusOr<DiskSpace> get_space() const { return file_system_.get_space(options_.path); }
   // Keeps concurrent writers from counting the same free space, until it is destroyed.
   using SpaceReservation = std::shared_ptr<void>;
   // Returns ResourceExhausted if the space would come from the disk reserve, unless
@@ -93,13 +104,17 @@ class SliceDirectory {
   };
 
   SliceDirectory(Runtime& runtime, SliceDirectoryOptions options);
+  SliceDirectory(Runtime& runtime, std::string path, Executor& executor);
 
   absl::Status recover_manifests();
   absl::Status read_manifests(std::span<const std::string> names);
+  absl::Status salvage_manifests(std::span<const std::string> names);
+  absl::Status check_commit_record() const;
   absl::Status redistribute_shards();
   void mark_shards_without_files(std::span<const std::string> names);
   absl::Status delete_unwritten_files(std::span<const std::string> names);
   absl::Status delete_obsolete_files();
+  absl::StatusOr<size_t> write_manifest(size_t reactor_index, Manifest manifest, uint64_t sequence);
   std::string get_manifest_name(size_t reactor_index) const;
   std::string join_path(std::string_view name) const;
   std::shared_ptr<StoredFile> track_file(const StoredFile& file);
@@ -112,7 +127,9 @@ class SliceDirectory {
   Executor& background_executor_;
   const std::shared_ptr<SharedState> shared_state_ = std::make_shared<SharedState>();
   std::atomic<uint64_t> next_file_id_ = 1;
+  std::atomic<uint64_t> last_sequence_ = 0;
   std::atomic<bool> has_failed_ = false;
+  const bool is_read_only_ = false;
   uint64_t generation_ = 0;  // Of the manifests. Each open() starts a new one.
   std::vector<Manifest> recovered_manifests_;
   // For each reactor, the files of every manifest that a restart could find.
@@ -143,6 +160,7 @@ class FileWriter {
   std::span<char> buffer_;
   size_t buffered_bytes_ = 0;
   uint64_t written_bytes_ = 0;
+  std::string parity_;  // Of a delta file that is not empty. See parity.h.
 };
 
 }  // namespace hivegraph::slices

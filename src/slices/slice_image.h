@@ -1,6 +1,8 @@
 // Immutable descriptions of stored rows. Copying one is cheap, and keeps its files from deletion.
 #pragma once
 
+#include <absl/strings/cord.h>
+
 #include <array>
 #include <memory>
 #include <string>
@@ -64,8 +66,14 @@ struct SliceImage {
   // These describe only `range`. A split makes them estimates.
   uint64_t base_bytes = 0;
   uint64_t base_row_count = 0;
+  uint64_t base_row_bytes = 0;  // `base_bytes` without the padding of its pages.
+  // The pages whose rows average a kibibyte or more. One delta can make most of one obsolete.
+  uint64_t large_page_count = 0;
+  uint64_t large_page_bytes = 0;
   uint64_t fence_bytes = 0;
   uint64_t delta_bytes = 0;
+  uint64_t put_count = 0;
+  uint64_t put_bytes = 0;
   uint64_t deletion_count = 0;
   uint64_t deletion_bytes = 0;  // A part of `delta_bytes`.
 };
@@ -74,8 +82,8 @@ struct SliceImage {
 struct ShardImage {
   ShardId id{};
   Lane lane{};
-  KeyRange range;                            // Empty for a replica that has state but no rows.
-  std::shared_ptr<const std::string> state;  // The owner's opaque bytes. Never null.
+  KeyRange range;    // Empty for a replica that has state but no rows.
+  absl::Cord state;  // The owner's opaque bytes.
   // Set by recovery: the image reflects the shard's log records before this position.
   uint64_t log_position = 0;
   bool is_damaged = false;

@@ -156,12 +156,13 @@ absl::Status SimulatedDisk::rename_path(const std::string& source, const std::st
     return absl::FailedPreconditionError(fmt::format("directory {} is not empty", target));
   }
   const InodeMap tree = find_tree(source);
-  RETURN_IF_ERROR(remove_path(source));
+  RETURN_IF_ERROR(admit_mutation(/*needs_space=*/false));
   for (const auto& [path, inode] : tree) {
+    inodes_.erase(path);
     inodes_[normalize_path(target) + path.substr(tree.begin()->first.size())] = inode;
   }
   update_change_time(*source_inode);
-  return absl::OkStatus();
+  return sync_parent_directory(source);
 }
 
 absl::Status SimulatedDisk::remove_path(const std::string& path) {
@@ -175,23 +176,13 @@ absl::Status SimulatedDisk::remove_path(const std::string& path) {
 bool SimulatedDisk::corrupt_file(const std::string& path) {
   std::vector<Inode*> candidates;
   for (const auto& [descendant, inode] : find_tree(path)) {
-    if (!inode->content.empty() || inode->rows) candidates.push_back(inode.get());
+    if (!inode->content.empty()) candidates.push_back(inode.get());
   }
   if (candidates.empty()) return false;
   Inode& inode = *candidates[scheduler_.draw_below(candidates.size())];
-  if (inode.rows) {
-    inode.latent_damage.push_back({"", std::string(16, '\xff')});
-  } else {
-    char& byte = inode.content[scheduler_.draw_below(inode.content.size())];
-    byte = static_cast<char>(byte ^ (1 << scheduler_.draw_below(8)));
-  }
+  char& byte = inode.content[scheduler_.draw_below(inode.content.size())];
+  byte = static_cast<char>(byte ^ (1 << scheduler_.draw_below(8)));
   return true;
-}
-
-void SimulatedDisk::corrupt_rows(const std::string& path, const KeyRange& range, bool is_known) {
-  for (const auto& [descendant, inode] : find_tree(path)) {
-    if (inode->rows) (is_known ? inode->known_damage : inode->latent_damage).push_back(range);
-  }
 }
 
 DiskImage SimulatedDisk::copy_image() const {

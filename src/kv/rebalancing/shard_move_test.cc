@@ -15,8 +15,8 @@ TEST_F(NodeStoreTest, NewReplicaAppliesWithoutLoads) {
                         .nodes = {get_node_id(0), get_node_id(1), get_node_id(3)}});
   put_rows(100);
   expect_admin_success({.operation = AdminOperation::CompareReplicas});
-  EXPECT_EQ(get_statistics(3).cache.hit_count, 0U);
-  EXPECT_EQ(get_statistics(3).cache.load_count, 0U);
+  EXPECT_EQ(get_statistics(3).cache_hit_count, 0U);
+  EXPECT_EQ(get_statistics(3).engine_metrics.opened_slice_count, 0U);
 }
 
 TEST_F(NodeStoreTest, MovesShardAwayFromLeaderAndDestroysOldReplicas) {
@@ -30,7 +30,7 @@ TEST_F(NodeStoreTest, MovesShardAwayFromLeaderAndDestroysOldReplicas) {
   EXPECT_EQ(get_statistics(0).replica_count + get_statistics(1).replica_count, 0U);
 }
 
-TEST_F(NodeStoreTest, ReplacesUnchangedReplicaBySnapshotWithoutCheckpoint) {
+TEST_F(NodeStoreTest, SendsSnapshotWithoutCheckpoint) {
   disable_log_catch_up();
   start_cluster();
   put_rows(10);
@@ -42,10 +42,41 @@ TEST_F(NodeStoreTest, ReplacesUnchangedReplicaBySnapshotWithoutCheckpoint) {
   simulation_.run_for(2s);
   EXPECT_EQ(get_statistics(2).installed_snapshot_count, 1U);
   EXPECT_EQ(get_statistics(0).checkpoint_count, sender_checkpoint_count);
-  EXPECT_EQ(get_statistics(2).checkpoint_count, 1U);  // The one that ends the replay.
+  EXPECT_EQ(get_statistics(2).checkpoint_count, 2U);  // After the replay and the snapshot.
   restart_servers();
   expect_all_rows();
   expect_admin_success({.operation = AdminOperation::CompareReplicas});
+}
+
+TEST_F(NodeStoreTest, PlannedTransferWaitsUntilTheSuccessorHasPrefetched) {
+  options_.slice_store.min_delta_budget_bytes = kibibyte;
+  start_cluster();
+  put_rows(500);
+  simulation_.run_for(5s);
+  nodes_[1]->runtime.set_executor_delay("slice-io", 1s);
+  start_admin({.operation = AdminOperation::TransferLeader, .nodes = {get_node_id(1)}});
+  ASSERT_TRUE(simulation_.run_until([&] { return get_statistics(1).leader_count == 1; }));
+  EXPECT_GT(get_statistics(1).engine_metrics.prefetched_page_count, 10U);
+  expect_all_rows();
+  EXPECT_EQ(get_statistics(1).engine_metrics.miss_count, 0U);
+}
+
+TEST_F(NodeStoreTest, FollowerThatCannotApplyRefusesALeaderTransfer) {
+  start_cluster();
+  put_rows(10);
+  nodes_[1].reset();
+  options_.memory_bytes = 512 * kibibyte;
+  start_node(1);
+  simulation_.run_for(1s);
+  for (const char* name : {"slice-save", "slice-io"})
+    nodes_[1]->runtime.set_executor_delay(name, 1h);
+  expected_rows_["large"] = std::string(48 * kibibyte, 'v');
+  ASSERT_TRUE(write_value({.key = "large", .value = expected_rows_["large"]}).ok());
+  simulation_.run_for(1s);
+  EXPECT_EQ(run_admin({.operation = AdminOperation::TransferLeader, .nodes = {get_node_id(1)}}),
+            absl::FailedPreconditionError("node 2 did not take over"));
+  put_rows(10);
+  expect_all_rows();
 }
 
 // Node 3 receives about 8 rows a second.
@@ -104,6 +135,8 @@ TEST_F(SlowSnapshotTest, NeedsOneSnapshotWhenLeaderDiskIsNearlyFull) {
 TEST_F(SlowSnapshotTest, CatchesUpFromMemoryWhenLeaderDiskIsFull) {
   start_move(/*row_count=*/100, /*raft_log_size_bytes=*/mebibyte);
   machines_[0]->disk.set_free_bytes(mebibyte);
+  // A snapshot that began after the first overwrites would send each row twice.
+  simulation_.run_for(1s);
   write_periodically(/*rows_per_second=*/100, /*duration=*/40s);
   expect_move_within(1s);
 }
