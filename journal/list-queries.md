@@ -14,7 +14,7 @@ The alternatives were compared by argument; only the chosen ones were built.
 
 | Query | Chosen | Rejected, and why |
 |---|---|---|
-| Ascending page | The request goes to the shard of the range's oldest position. The reply has the links in the reverse of the scan order, as a descending one does, so page assembly and formatting are shared. | Seals for ascending scans would double that protocol. Empty sub-partitions are read in rounds that grow eightfold instead. |
+| Ascending page | The request goes to the shard of the range's oldest position. The reply has the links in the reverse of the scan order, as a descending one does, so page assembly and formatting are shared. | Reading empty sub-partitions in rounds that grow eightfold, without seals: after a purge of the oldest 90% of a hub, its oldest page took 159 peer messages instead of 2. The seals needed no second protocol, only a gap for each order at the holder, and both bounds in a revocation. |
 | Window count | Two ranks from the block directory of each sub-partition, all read in parallel. | Reusing sums for 1 s, as degrees do: windows rarely repeat. |
 | Merge | Batches of 256 lists for each shard, which returns their newest links and the lists that it did not finish. The page's oldest candidate bounds later batches. | A page for each list: up to 100M links at the limits. Reading each list's newest link first: always a second round trip. |
 | Merge cursor | The last link and vertex, for any vertices of that type and direction. | A position for each list: 140 KB. A hash of the vertices: one new followee would invalidate a feed's cursor. |

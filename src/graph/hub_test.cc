@@ -6,8 +6,9 @@ namespace hivegraph::graph {
 namespace {
 
 bool is_page_request(const kv::ReceivedRequest& received) {
-  return received.kind == kv::RequestKind::Read &&
-         load_value<ReadKind>(received.request.payload.data()) == ReadKind::Page;
+  if (received.kind != kv::RequestKind::Read) return false;
+  const auto kind = load_value<ReadKind>(received.request.payload.data());
+  return kind == ReadKind::Page || kind == ReadKind::AscendingPage;
 }
 
 class HubTest : public GraphFixture, public testing::WithParamInterface<Direction> {
@@ -45,12 +46,40 @@ class HubTest : public GraphFixture, public testing::WithParamInterface<Directio
   }
 
   // Returns the first link of a first page that is read through one fixed node.
-  Link read_newest_link() {
+  Link read_first_link(ScanOrder order) {
     PendingResult<Link> link;
-    get_service(0).read_page({hub, {}, 1}, get_deadline(), [&](const absl::StatusOr<Page>& page) {
-      link = page.value().get_link(0);
-    });
+    get_service(0).read_page(
+        {.list = hub, .limit = 1, .order = order}, get_deadline(),
+        [&](const absl::StatusOr<Page>& page) { link = page.value().get_link(0); });
     return wait_for_result(link).value();
+  }
+
+  Link read_newest_link() { return read_first_link(ScanOrder::Descending); }
+  Link read_oldest_link() { return read_first_link(ScanOrder::Ascending); }
+
+  size_t count_page_requests(ScanOrder order) {
+    simulation.run_for(100ms);
+    size_t page_request_count = 0;
+    request_filter = [&](const kv::ReceivedRequest& received) {
+      page_request_count += static_cast<size_t>(is_page_request(received));
+      return true;
+    };
+    EXPECT_EQ(read_first_link(order), order == ScanOrder::Ascending ? links.back() : links.front());
+    request_filter = nullptr;
+    return page_request_count;
+  }
+
+  // Like create_gap(), at the oldest end of the list.
+  Link create_ascending_gap() {
+    const Link removed = links[link_count / 2];
+    for (; links.size() > link_count / 4; links.pop_back()) {
+      EXPECT_TRUE(remove_edge(get_list_edge(hub, links.back().neighbor)).value());
+    }
+    for (int round = 0; round < 2; ++round) {
+      simulation.run_for(500ms);
+      EXPECT_EQ(read_oldest_link(), links.back());
+    }
+    return removed;
   }
 
   // Empties most sub-partitions, waits until they are sealed, and returns a link of one of them.
@@ -263,15 +292,35 @@ TEST_P(HubTest, PageHoldsNeighborOnceAndIsFullWhenItsEdgeMovesBetweenParts) {
 
 TEST_P(HubTest, FirstPageSkipsEmptyParts) {
   create_gap();
-  size_t page_request_count = 0;
-  request_filter = [&](const kv::ReceivedRequest& received) {
-    page_request_count += static_cast<size_t>(is_page_request(received));
-    return true;
-  };
-  simulation.run_for(100ms);
-  page_request_count = 0;
-  EXPECT_EQ(read_newest_link(), links.front());
-  EXPECT_EQ(page_request_count, 2);
+  EXPECT_EQ(count_page_requests(ScanOrder::Descending), 2);
+}
+
+TEST_P(HubTest, OldestPageSkipsEmptyParts) {
+  create_ascending_gap();
+  EXPECT_EQ(count_page_requests(ScanOrder::Ascending), 2);
+}
+
+TEST_P(HubTest, OldestPageReturnsLinkAddedToSealedPartAfterSplitMergeAndFailover) {
+  const Link link = create_ascending_gap();
+  split_shard(Section(hub).get_position_key(link).view());
+  merge_with_next(find_part(link));
+  replace_leader(find_part(link));
+  ASSERT_TRUE(add_edge(get_list_edge(hub, link.neighbor), link.time_ms).value());
+  EXPECT_EQ(read_oldest_link(), link);
+}
+
+TEST_P(HubTest, AddToPartInTheGapsOfBothOrdersEndsBoth) {
+  const Link link = create_ascending_gap();
+  const Link last_link = links.back();
+  for (int round = 0; round < 2; ++round) {
+    EXPECT_EQ(scan_list(hub).size(), links.size());
+    simulation.run_for(500ms);
+  }
+  ASSERT_TRUE(add_edge(get_list_edge(hub, link.neighbor), link.time_ms).value());
+  EXPECT_EQ(read_oldest_link(), link);
+  EXPECT_EQ(scan_list(hub).size(), links.size() + 1);
+  ASSERT_TRUE(remove_edge(get_list_edge(hub, link.neighbor)).value());
+  EXPECT_EQ(read_oldest_link(), last_link);
 }
 
 TEST_P(HubTest, PageReturnsLinkAddedToSealedPartAfterSplitMergeAndFailover) {

@@ -34,7 +34,8 @@ enum class ReadKind : uint8_t {
   GetEdges,
   // The request is followed by the holder's key. Nothing; `next` is set if the seal is granted.
   Seal,
-  RevokeSeal,     // Sent to a holder by the sub-partition that starts at `range.newest`. Nothing.
+  AscendingSeal,  // The same for the gap of ascending pages.
+  RevokeSeal,     // Sent to a holder by the sub-partition with the positions `range`. Nothing.
   AscendingPage,  // Reads from `range.oldest` up. Links, newest first.
   // The request is followed by a VertexLink for each list, with the link from which to read it down
   // to `range.oldest`. One string with the greatest `limit` VertexLinks that were read, in any
@@ -83,7 +84,9 @@ struct ReadRequest {
 
   ListId get_list() const { return {type, direction, vertex}; }
   ScanOrder get_order() const {
-    return kind == ReadKind::AscendingPage ? ScanOrder::Ascending : ScanOrder::Descending;
+    return kind == ReadKind::AscendingPage || kind == ReadKind::AscendingSeal
+               ? ScanOrder::Ascending
+               : ScanOrder::Descending;
   }
   Link get_start() const { return range.get_start(get_order()); }
   bool starts_at_list_end() const {

@@ -3,13 +3,6 @@
 #include "graph/service/list_walker.h"
 
 namespace hivegraph::graph {
-namespace {
-
-bool is_newest_page(const ReadRequest& request) {
-  return request.kind == ReadKind::Page && request.range.newest == max_link;
-}
-
-}  // namespace
 
 void PageReader::read_page(const PageRequest& request, MonotonicTime deadline,
                            ResultCallback<Page> on_done) {
@@ -18,10 +11,10 @@ void PageReader::read_page(const PageRequest& request, MonotonicTime deadline,
   operation.deadline = deadline;
   operation.with_all_links = request.with_all_links;
   operation.on_done = std::move(on_done);
-  const SpanHint& hint = get_span_hint(request.list);
+  const SpanHint& hint = get_span_hint(operation.request);
   if (hint.list == request.list && hint.part_starts.size() > 1 &&
-      is_newest_page(operation.request)) {
-    operation.next = max_link;
+      operation.request.starts_at_list_end()) {
+    operation.next = operation.request.get_start();
     walk_parts(operation, hint.part_starts);
     return;
   }
@@ -62,9 +55,8 @@ void PageReader::walk_parts(Operation& operation, std::span<const Link> expected
        .on_done =
            [this, &operation](const absl::Status& status) {
              if (status.ok()) {
-               if (is_newest_page(operation.request)) {
-                 const ListId list = operation.request.get_list();
-                 get_span_hint(list) = {list, operation.part_starts};
+               if (const ReadRequest& request = operation.request; request.starts_at_list_end()) {
+                 get_span_hint(request) = {request.get_list(), operation.part_starts};
                }
                complete_page(operation, LinkSpan(operation.links), operation.next);
              } else {

@@ -36,15 +36,16 @@ class PageReader {
     std::vector<Link> part_starts;
   };
 
-  // The sub-partitions that the last first page of a list visited. After a purge of the newest
-  // links, the next one reads them all at once and so still takes one round trip.
+  // The sub-partitions that the last first page of a list visited, in one order. After a purge of
+  // the first links, the next one reads them all at once and so still takes one round trip.
   struct SpanHint {
     ListId list;
     std::vector<Link> part_starts;
   };
 
-  SpanHint& get_span_hint(const ListId& list) {
-    return span_hints_[hash_vertex(list.vertex) % span_hints_.size()];
+  SpanHint& get_span_hint(const ReadRequest& request) {
+    auto& hints = span_hints_[static_cast<size_t>(request.get_order())];
+    return hints[hash_vertex(request.vertex) % hints.size()];
   }
   // Reads the links that `operation` lacks, from `operation.next` on.
   void walk_parts(Operation& operation, std::span<const Link> expected_starts);
@@ -59,7 +60,7 @@ class PageReader {
   Fetcher& fetcher_;
   const kv::RouteTable& routes_;
   ObjectPool<Operation> operations_;
-  std::array<SpanHint, 32> span_hints_;
+  std::array<std::array<SpanHint, 32>, 2> span_hints_;  // By scan order.
 };
 
 }  // namespace hivegraph::graph

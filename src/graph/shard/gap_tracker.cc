@@ -11,31 +11,41 @@ constexpr Duration seal_timeout = 1s;
 
 }  // namespace
 
-void GapTracker::extend_gap(const ListId& list, Link gap_start) {
-  if (context_.reactor.get_time() < next_probe_time_) return;
-  next_probe_time_ = MonotonicTime::max();
-  request_seal(list, gap_start);
+void GapTracker::extend_gap(const ListId& list, ScanOrder order, Link gap_start) {
+  Gap& gap = get_gap(order);
+  if (context_.reactor.get_time() < gap.next_probe_time) return;
+  gap.next_probe_time = MonotonicTime::max();
+  request_seal(list, order, gap_start);
 }
 
-void GapTracker::truncate_gap(Link gap_start, Link revoked_start) {
-  ++revocation_count_;
-  gap_end_ = std::clamp(revoked_start, get_gap_end(gap_start), gap_start);
+void GapTracker::truncate_gap(ScanOrder order, Link gap_start, const LinkRange& revoked) {
+  const Link gap_end = get_gap_end(order, gap_start);
+  Gap& gap = get_gap(order);
+  ++gap.revocation_count;
+  gap.end = std::clamp(revoked.get_start(order), std::min(gap_start, gap_end),
+                       std::max(gap_start, gap_end));
 }
 
-void GapTracker::request_seal(const ListId& list, Link gap_start) {
-  const auto request = ReadRequest::for_list(ReadKind::Seal, list, {get_gap_end(gap_start)});
+void GapTracker::request_seal(const ListId& list, ScanOrder order, Link gap_start) {
+  const bool is_ascending = order == ScanOrder::Ascending;
+  const auto request =
+      ReadRequest::for_list(is_ascending ? ReadKind::AscendingSeal : ReadKind::Seal, list,
+                            LinkRange().get_remainder(get_gap_end(order, gap_start), order));
+  const Link last_position = is_ascending ? get_predecessor(gap_start) : get_successor(gap_start);
   std::string payload(view_bytes(request));
-  payload += Section(list).get_position_key(get_successor(gap_start)).view();
-  auto on_reply = [this, list, gap_start, revocation_count = revocation_count_](
+  payload += Section(list).get_position_key(last_position).view();
+  auto on_reply = [this, list, order, gap_start,
+                   revocation_count = get_gap(order).revocation_count](
                       const absl::StatusOr<std::string_view>& reply) {
+    Gap& gap = get_gap(order);
     const std::optional<Link> next = reply.ok() ? ReadReply(*reply).next : std::nullopt;
     // The revocation of a seal can overtake the reply that grants it.
-    if (!next || revocation_count != revocation_count_) {
-      next_probe_time_ = context_.reactor.get_time() + context_.options.gap_probe_interval;
+    if (!next || revocation_count != gap.revocation_count) {
+      gap.next_probe_time = context_.reactor.get_time() + context_.options.gap_probe_interval;
       return;
     }
-    gap_end_ = next;
-    request_seal(list, gap_start);
+    gap.end = next;
+    request_seal(list, order, gap_start);
   };
   context_.router.send_request(
       request.get_key().view(), payload,

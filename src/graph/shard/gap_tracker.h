@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 
 #include "base/lifetime.h"
@@ -7,33 +8,42 @@
 
 namespace hivegraph::graph {
 
-// Finds the gap of a leader: the empty sub-partitions that directly follow its own. Its pages cover
-// the gap too, so that a reader never visits it.
+// Finds the gaps of a leader: the empty sub-partitions that directly follow its own in each scan
+// order. Its pages cover the gap too, so that a reader never visits it.
 //
-// Each shard of the gap has logged a seal, and revokes it here before it accepts a write. The
-// revocation is a linearizable read and a leader starts without a gap, so no clock is involved.
+// Each shard of a gap has logged a seal, and revokes it here before it accepts a write. The
+// revocation is a linearizable read and a leader starts without gaps, so no clock is involved.
 // A tracker exists while its replica serves. See journal/hub-layout.md.
 class GapTracker {
  public:
   explicit GapTracker(ReactorContext& context) : context_(context) {}
 
-  // Returns the start of the sub-partition after the gap, which begins at `gap_start`.
-  Link get_gap_end(Link gap_start) const { return gap_end_.value_or(gap_start); }
+  // `gap_start` is the first position after this shard in `order`. Returns the first one after the
+  // gap.
+  Link get_gap_end(ScanOrder order, Link gap_start) const {
+    return gaps_[static_cast<size_t>(order)].end.value_or(gap_start);
+  }
 
   // Seals the sub-partitions after the gap in the background, until one refuses. Does nothing
   // within `gap_probe_interval` of the last refusal.
-  void extend_gap(const ListId& list, Link gap_start);
+  void extend_gap(const ListId& list, ScanOrder order, Link gap_start);
 
-  // Ends the gap at or before the sub-partition that starts at `revoked_start`.
-  void truncate_gap(Link gap_start, Link revoked_start);
+  // Ends the gap at or before the sub-partition with the positions `revoked`. If that lies on the
+  // other side of this shard, the whole gap goes.
+  void truncate_gap(ScanOrder order, Link gap_start, const LinkRange& revoked);
 
  private:
-  void request_seal(const ListId& list, Link gap_start);
+  struct Gap {
+    std::optional<Link> end;
+    uint64_t revocation_count = 0;
+    MonotonicTime next_probe_time;  // The maximum while a request is in flight.
+  };
+
+  Gap& get_gap(ScanOrder order) { return gaps_[static_cast<size_t>(order)]; }
+  void request_seal(const ListId& list, ScanOrder order, Link gap_start);
 
   ReactorContext& context_;
-  std::optional<Link> gap_end_;
-  uint64_t revocation_count_ = 0;
-  MonotonicTime next_probe_time_;  // The maximum while a request is in flight.
+  std::array<Gap, 2> gaps_;  // By scan order.
   Lifetime lifetime_;
 };
 

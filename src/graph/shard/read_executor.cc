@@ -58,7 +58,8 @@ ReadResult ReadExecutor::execute_read() {
   const SectionRows list(rows_, Section(request_.get_list()));
   if (request_.kind == ReadKind::Page) return read_page(list);
   if (request_.kind == ReadKind::AscendingPage) return send_copied_page(list);
-  if (request_.kind == ReadKind::Seal) return seal_part(list);
+  if (request_.kind == ReadKind::Seal || request_.kind == ReadKind::AscendingSeal)
+    return seal_part(list);
   return request_.kind == ReadKind::Count ? count_links(list) : describe_part(list);
 }
 
@@ -70,24 +71,30 @@ const UndecidedLinks& ReadExecutor::find_undecided_links() const {
   return state_.undecided_links.find_links(state_.intents, request_.get_list());
 }
 
+std::optional<Link> ReadExecutor::find_adjacent_part(const Section& section,
+                                                     ScanOrder order) const {
+  if (order == ScanOrder::Descending) return section.parse_position_key(range_.end);
+  const Link start = section.parse_position_key(range_.start).value_or(max_link);
+  return start == max_link ? std::nullopt : std::optional(get_successor(start));
+}
+
+std::optional<Link> ReadExecutor::clip_to_request(std::optional<Link> next) const {
+  return next && !request_.range.get_remainder(*next, request_.get_order()).empty() ? next
+                                                                                    : std::nullopt;
+}
+
 std::optional<Link> ReadExecutor::find_next_part(const SectionRows& list) const {
-  const std::optional<Link> start = list.get_section().parse_position_key(range_.end);
-  return start && *start >= request_.range.oldest ? start : std::nullopt;
+  return clip_to_request(find_adjacent_part(list.get_section(), request_.get_order()));
 }
 
 std::optional<Link> ReadExecutor::find_part_after_gap(const SectionRows& list) const {
   const std::optional<Link> gap_start = find_next_part(list);
   if (!gap_start) return std::nullopt;
+  const ScanOrder order = request_.get_order();
   // A sealable sub-partition leaves that to the earlier one whose gap it can join.
-  if (sealer_.is_sealable(list) != true) gap_tracker_.extend_gap(request_.get_list(), *gap_start);
-  const Link gap_end = gap_tracker_.get_gap_end(*gap_start);
-  return gap_end >= request_.range.oldest ? std::optional(gap_end) : std::nullopt;
-}
-
-std::optional<Link> ReadExecutor::find_newer_part(const SectionRows& list) const {
-  const std::optional<Link> start = list.get_section().parse_position_key(range_.start);
-  if (!start || *start >= request_.range.newest) return std::nullopt;
-  return get_successor(*start);
+  if (sealer_.is_sealable(list) != true)
+    gap_tracker_.extend_gap(request_.get_list(), order, *gap_start);
+  return clip_to_request(gap_tracker_.get_gap_end(order, *gap_start));
 }
 
 ReadResult ReadExecutor::seal_part(const SectionRows& list) {
@@ -99,9 +106,12 @@ ReadResult ReadExecutor::seal_part(const SectionRows& list) {
 
 // After a merge, the shard can end in another list than the seal's. Truncating that gap is safe.
 ReadResult ReadExecutor::revoke_seal() {
-  const std::string& end_key = range_.end;
-  if (const auto gap_start = Section::from_key(end_key).parse_position_key(end_key)) {
-    gap_tracker_.truncate_gap(*gap_start, request_.range.newest);
+  for (const ScanOrder order : {ScanOrder::Descending, ScanOrder::Ascending}) {
+    const Section section =
+        Section::from_key(order == ScanOrder::Ascending ? range_.start : range_.end);
+    if (const std::optional<Link> gap_start = find_adjacent_part(section, order)) {
+      gap_tracker_.truncate_gap(order, *gap_start, request_.range);
+    }
   }
   return send_empty_reply();
 }
@@ -212,7 +222,7 @@ ReadResult ReadExecutor::copy_page(const SectionRows& list, CopiedPage& page) co
   if (reverted->has_more) {
     page.next = get_next_link(page.links.back(), order);
   } else {
-    page.next = order == ScanOrder::Ascending ? find_newer_part(list) : find_part_after_gap(list);
+    page.next = find_part_after_gap(list);
   }
   return ReadResult::Replied;
 }

@@ -77,12 +77,14 @@ class ReadExecutor {
   bool has_undecided_intents() const;
   const UndecidedLinks& find_undecided_links() const;
   bool must_wait_for(const Intent& intent) const { return intent.log_index <= read_index_; }
-  // Returns the start of the following sub-partition if the requested range reaches into it.
+  // Returns the first position of `section` after this shard in `order`.
+  std::optional<Link> find_adjacent_part(const Section& section, ScanOrder order) const;
+  // Returns `next` unless the requested range ends before it.
+  std::optional<Link> clip_to_request(std::optional<Link> next) const;
+  // Returns where the request enters the following sub-partition, if its range reaches into it.
   std::optional<Link> find_next_part(const SectionRows& list) const;
   // Like find_next_part(), but skips the gap, and starts to extend it.
   std::optional<Link> find_part_after_gap(const SectionRows& list) const;
-  // Returns the least position of the preceding sub-partition if the range reaches into it.
-  std::optional<Link> find_newer_part(const SectionRows& list) const;
   // Returns the body of the reply.
   char* allocate_reply(std::optional<Link> next, size_t body_size_bytes);
 

@@ -9,7 +9,7 @@
 
 namespace hivegraph::graph {
 
-// The replicated seals of a shard. A seal lets an earlier sub-partition of a list omit this shard
+// The replicated seals of a shard. A seal lets another sub-partition of a list omit this shard
 // from its pages, and is named by a position key of that sub-partition, its holder. No link of a
 // sealed list changes in this shard. See GapTracker and Sealer.
 struct SealSet {

@@ -79,10 +79,13 @@ void Sealer::revoke_seals() {
     if (--pending_revocation_count_ == 0) finish_revocation();
   };
   const MonotonicTime deadline = context_.reactor.get_time() + revocation_timeout;
-  const std::string& start_key = state_.shard.get_descriptor().range.start;
+  const KeyRange& range = state_.shard.get_descriptor().range;
   for (const std::string& holder_key : state_.seals.holder_keys) {
-    const std::optional<Link> start = Section::from_key(holder_key).parse_position_key(start_key);
-    const ReadRequest request{.kind = ReadKind::RevokeSeal, .range = {start.value_or(max_link)}};
+    const Section section = Section::from_key(holder_key);
+    const std::optional<Link> end = section.parse_position_key(range.end);
+    const ReadRequest request{.kind = ReadKind::RevokeSeal,
+                              .range = {section.parse_position_key(range.start).value_or(max_link),
+                                        end ? get_successor(*end) : min_link}};
     context_.router.send_request(holder_key, view_bytes(request),
                                  {kv::RequestKind::Read, kv::Priority::Critical, deadline},
                                  lifetime_.guard_callback(on_reply));

@@ -16,7 +16,7 @@ class Sealer {
 
   Sealer(ShardState& state, ReactorContext& context, Coordinator& coordinator);
 
-  // Whether `list` can be part of an earlier sub-partition's gap. Nullopt while it loads.
+  // Whether `list` can be part of another sub-partition's gap. Nullopt while it loads.
   std::optional<bool> is_sealable(const SectionRows& list) const;
 
   // Call again after the next load or applied entry while the result is Pending.
