@@ -19,6 +19,8 @@ constexpr double rewrite_overhead_bytes = 64 * kibibyte;
 // Reads trigger a rewrite once they have wasted about a quarter of its cost.
 constexpr uint64_t max_skipped_work_per_block = 256;
 constexpr uint64_t min_skipped_work = 64 * max_skipped_work_per_block;
+// A bulk load keeps rewrites urgent for minutes, and its delta files must shrink meanwhile.
+constexpr size_t max_resaves_per_urgent_rewrite = 8;
 // Adjacent slices are combined while they fill less than this part of one.
 constexpr double max_combined_fill_ratio = 0.5;
 
@@ -129,9 +131,10 @@ Task<bool> Maintenance::run_next_job() {
     co_return true;
   }
   std::shared_ptr<Slice> rewritten_slice = choose_due_rewrite();
-  // A resave is cheap, and bounds the manifest and the delta files, so it precedes all but urgent
-  // rewrites. Its deltas are in memory until the next checkpoint.
-  if ((!rewritten_slice || core_.get_backlog() < 0.5) &&
+  // A resave is cheap, and bounds the manifest and the delta files, so it precedes rewrites, and
+  // alternates with urgent ones. Its deltas are in memory until they are saved again.
+  if ((!rewritten_slice || core_.get_backlog() < 0.5 ||
+       resave_count_since_rewrite_ < max_resaves_per_urgent_rewrite) &&
       core_.usage.unsaved_bytes < core_.limits.get_unsaved_limit_bytes()) {
     auto slice = find_best_slice([&](const Slice& candidate) {
       const size_t needed_count = 2 * candidate.image.delta_bytes / Slice::max_chunk_bytes + 1;
@@ -140,12 +143,14 @@ Task<bool> Maintenance::run_next_job() {
              candidate.image.delta_bytes <= 2 * core_.limits.max_slice_delta_bytes;
     });
     if (slice) {
+      ++resave_count_since_rewrite_;
       std::ignore = co_await resave_deltas(core_, std::move(slice));
       co_return true;
     }
   }
   if (!rewritten_slice && !is_waiting_for_space()) rewritten_slice = choose_optional_rewrite();
   if (rewritten_slice) {
+    resave_count_since_rewrite_ = 0;
     const bool is_shrinking = would_shrink(rewritten_slice->image);
     const absl::Status status =
         co_await rewrite_slices(core_, add_small_neighbors(rewritten_slice));

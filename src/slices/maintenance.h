@@ -42,6 +42,7 @@ class Maintenance {
   // After a failure, rewrites pause until the first time, or the second if they would free space.
   MonotonicTime retry_time_ = MonotonicTime::min();
   MonotonicTime shrinking_retry_time_ = MonotonicTime::min();
+  size_t resave_count_since_rewrite_ = 0;
   bool is_idle_ = false;
 };
 

@@ -47,6 +47,32 @@ TEST_F(SpaceReclamationTest, DeletionsFreeSpaceWithinDiskReserveWhateverTheKeySi
   }
 }
 
+TEST_F(SpaceReclamationTest, DeltaFilesShrinkWhileRewritesStayUrgent) {
+  node.machine.disk.set_latency({20ms, 20ms});
+  ShardRows& quiet = get_store().create_shard(first_id, {}, {"a", "b"});
+  const std::string value(kibibyte, 'v');
+  std::vector<ShardRows*> busy_shards;
+  for (const char prefix : {'b', 'c', 'd', 'e', 'f', 'g', 'h', 'i'}) {
+    busy_shards.push_back(&get_store().create_shard(ShardId(prefix), {},
+                                                    {{prefix}, {static_cast<char>(prefix + 1)}}));
+  }
+  uint64_t max_disk_bytes = 0;
+  // The quiet shard has a chunk in every delta file.
+  for (size_t round = 0; round < 400; ++round) {
+    put_value(quiet, "a", "v");
+    for (ShardRows* shard : busy_shards) {
+      for (size_t index = 0; index < 8; ++index) {
+        put_value(*shard, shard->get_range().start + std::to_string(index), value);
+      }
+    }
+    ASSERT_EQ(node.write_checkpoint(), absl::OkStatus());
+    while (get_store().is_overloaded()) node.simulation.run_for(1ms);
+    max_disk_bytes = std::max(max_disk_bytes, node.get_disk_bytes());
+  }
+  EXPECT_GT(get_store().get_backlog(), 0.5);
+  EXPECT_LT(max_disk_bytes, 4 * mebibyte);  // Of 26 MiB that were written.
+}
+
 TEST_F(SpaceReclamationTest, DeletingLargeValuesFreesSpace) {
   change_values(install_values(large_values), large_values, "");
   EXPECT_LT(get_settled_disk_bytes(), 2 * mebibyte);
