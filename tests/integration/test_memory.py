@@ -52,13 +52,19 @@ def test_resident_memory_stays_within_limit(start_cluster, tmp_path):
 def test_cache_takes_unused_memory_and_returns_it_to_clients(start_cluster):
     memory_mib = 256
     [node] = start_cluster(1, replica_count=1, thread_count=2, memory_mib=memory_mib).nodes
-    client = node.connect()
 
-    # All keys are on one reactor, and only reads fill its cache.
-    for name, *arguments in (["KV.PUT", bytes(3000)], ["KV.GET"]):
+    def send_for_each_key(name, *arguments):
         for first_key in range(0, 100_000, 500):
             keys = range(first_key, first_key + 500)
-            execute_pipeline(client, [(name, key, *arguments) for key in keys])
+            execute_pipeline(node.connect(), [(name, key, *arguments) for key in keys])
+
+    # All keys are on one reactor. One pass of reads fills its empty cache, which writes do not.
+    send_for_each_key("KV.PUT", bytes(3000))
+    node.stop()
+    node.start()
+    node.cluster.wait_until_healthy()
+    send_for_each_key("KV.GET")
+    client = node.connect()
     initial_bytes = client.info()["cache_bytes"]
     assert initial_bytes > 0.55 * memory_mib * 2**20
 
