@@ -234,27 +234,31 @@ DeltaIndex::ScanResult DeltaIndex::scan_leaf(uint32_t page, size_t leaf, const c
                     leaf_bounds, order, sink);
 }
 
-uint32_t DeltaIndex::count_rows(uint32_t page, const char* base_page,
-                                const KeyBounds& bounds) const {
+DeltaIndex::PageCount DeltaIndex::count_rows(uint32_t page, const char* base_page,
+                                             const KeyBounds& bounds) const {
   const Division* division = pages_[page].division.get();
-  if (!division) return count_merged_rows(PageView(base_page), pages_[page].deltas, bounds);
+  if (!division) return {count_merged_rows(PageView(base_page), pages_[page].deltas, bounds)};
   const size_t first_leaf = division->find_leaf(bounds.start);
   const size_t last_leaf = division->find_leaf(bounds.end);
-  uint32_t count = 0;
+  PageCount count;
   for (size_t leaf = first_leaf; leaf <= last_leaf; ++leaf) {
     const PageView source = division->get_source_page(leaf, base_page);
     const DeltaList& deltas = division->leaves[leaf]->deltas;
-    count += deltas.empty() && leaf != first_leaf && leaf != last_leaf
-                 ? source.get_row_count()
-                 : count_merged_rows(source, deltas,
-                                     bounds.intersect_with(division->get_leaf_bounds(leaf)));
+    count.merged_delta_count += deltas.get_count();
+    count.row_count +=
+        deltas.empty() && leaf != first_leaf && leaf != last_leaf
+            ? source.get_row_count()
+            : count_merged_rows(source, deltas,
+                                bounds.intersect_with(division->get_leaf_bounds(leaf)));
   }
   return count;
 }
 
-void DeltaIndex::resolve_row_count(uint32_t page, const char* base_page) {
-  if (is_row_count_exact(page)) return;
-  row_counts_[page] = count_rows(page, base_page, KeyBounds::get_unbounded());
+DeltaIndex::PageCount DeltaIndex::resolve_row_count(uint32_t page, const char* base_page) {
+  if (is_row_count_exact(page)) return {row_counts_[page]};
+  const PageCount count = count_rows(page, base_page, KeyBounds::get_unbounded());
+  row_counts_[page] = count.row_count;
+  return count;
 }
 
 DeltaIndex::CountSum DeltaIndex::sum_row_counts(uint32_t first_page, uint32_t end_page) const {

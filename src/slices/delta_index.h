@@ -26,6 +26,10 @@ class DeltaIndex {
     bool is_complete = true;  // False if the sink ended the scan.
     size_t merged_delta_count = 0;
   };
+  struct PageCount {
+    uint32_t row_count = 0;
+    size_t merged_delta_count = 0;  // Zero for a page without leaves, which has few deltas.
+  };
   struct CountSum {
     uint64_t row_count = 0;
     bool is_exact = true;
@@ -65,9 +69,9 @@ class DeltaIndex {
   ScanResult scan_leaf(uint32_t page, size_t leaf, const char* base_page, const KeyBounds& bounds,
                        KeyOrder order, RowSink& sink) const;
 
-  uint32_t count_rows(uint32_t page, const char* base_page, const KeyBounds& bounds) const;
+  PageCount count_rows(uint32_t page, const char* base_page, const KeyBounds& bounds) const;
   // A new delta turns the count of its page into an estimate, until this call.
-  void resolve_row_count(uint32_t page, const char* base_page);
+  PageCount resolve_row_count(uint32_t page, const char* base_page);
   bool is_row_count_exact(uint32_t page) const { return (row_counts_[page] & estimate_flag) == 0; }
   uint32_t get_row_count(uint32_t page) const { return row_counts_[page] & ~estimate_flag; }
   bool is_known_empty(uint32_t page) const { return row_counts_[page] == 0; }

@@ -129,13 +129,6 @@ inline std::optional<const char*> find_base_page(OpenSlice& open, uint32_t page)
 }
 
 // The same for a page whose rows are counted. One that is known to be empty is never cached.
-std::optional<uint32_t> count_page_rows(OpenSlice& open, uint32_t page, const KeyBounds& bounds) {
-  if (open.index.is_known_empty(page)) return 0;
-  const std::optional<const char*> base_page = find_base_page(open, page);
-  if (!base_page) return std::nullopt;
-  return open.index.count_rows(page, *base_page, bounds);
-}
-
 bool is_page_missing(const OpenSlice& open, uint32_t page) {
   return open.pages->peek_page(page) == nullptr && open.index.needs_base_page(page) &&
          !open.index.is_known_empty(page);
@@ -314,16 +307,24 @@ inline ScanEnd ShardRows::scan_span(const PageSpan& span, KeyOrder order, RowSin
     }
     if (step > 1 && *base_page == nullptr) span.slice.skipped_work += folded_page_work;
     const auto result = open.index.scan_page(page, *base_page, span.bounds, order, sink);
-    if (result.merged_delta_count >= min_later_fold_delta_count) {
-      record_merge_work(span, page, *base_page, result.merged_delta_count);
-    }
+    record_merge_work(span, page, *base_page, result.merged_delta_count);
     if (!result.is_complete) return ScanEnd::EndedBySink;
   }
   return ScanEnd::EndOfRange;
 }
 
-void ShardRows::record_merge_work(const PageSpan& span, uint32_t page, const char* base_page,
-                                  size_t delta_count) {
+std::optional<uint32_t> ShardRows::count_page_rows(const PageSpan& span, uint32_t page) {
+  if (span.open.index.is_known_empty(page)) return 0;
+  const std::optional<const char*> base_page = find_base_page(span.open, page);
+  if (!base_page) return std::nullopt;
+  const DeltaIndex::PageCount count = span.open.index.count_rows(page, *base_page, span.bounds);
+  record_merge_work(span, page, *base_page, count.merged_delta_count);
+  return count.row_count;
+}
+
+inline void ShardRows::record_merge_work(const PageSpan& span, uint32_t page, const char* base_page,
+                                         size_t delta_count) {
+  if (delta_count < min_later_fold_delta_count) return;
   DeltaIndex& index = span.open.index;
   if (delta_count < min_first_fold_delta_count && !index.is_folded(page)) return;
   merge_work_ += delta_count;
@@ -415,13 +416,15 @@ ScanEnd ShardRows::count_span(const PageSpan& span, CountMode mode, CountCursor&
     }
     std::optional<uint32_t> count;
     if (page == span.first_page || page == span.last_page) {
-      count = count_page_rows(span.open, page, span.bounds);
+      count = count_page_rows(span, page);
     } else if (index.is_row_count_exact(page)) {
       count = index.get_row_count(page);
     } else if (resolve_budget > 0 && !is_page_missing(span.open, page)) {
       --resolve_budget;
-      index.resolve_row_count(page, span.open.pages->peek_page(page));
-      count = index.get_row_count(page);
+      const char* const base_page = span.open.pages->peek_page(page);
+      const DeltaIndex::PageCount resolved = index.resolve_row_count(page, base_page);
+      record_merge_work(span, page, base_page, resolved.merged_delta_count);
+      count = resolved.row_count;
     }
     if (!count) {
       cursor.resume_key =
@@ -482,8 +485,8 @@ std::optional<std::vector<KeySample>> ShardRows::sample_keys(RowFamily family,
     for (uint32_t page = span.first_page; page <= span.last_page; ++page) {
       const bool is_edge = page == span.first_page || page == span.last_page;
       // The estimate has just read the edge pages.
-      const uint64_t count = is_edge ? count_page_rows(span.open, page, span.bounds).value_or(0)
-                                     : span.open.index.get_row_count(page);
+      const uint64_t count =
+          is_edge ? count_page_rows(span, page).value_or(0) : span.open.index.get_row_count(page);
       for (; part < part_count && *total * part / part_count < preceding_count + count; ++part) {
         if (!is_edge && count * 4 * part_count <= *total) {
           samples.push_back({std::string(span.open.table.get_fence(page)), preceding_count});

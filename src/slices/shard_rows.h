@@ -153,6 +153,8 @@ class ShardRows final : public storage::RowReader {
   ScanEnd visit_spans(RowFamily family, const KeyBounds& bounds, KeyOrder order, auto visit);
   ScanEnd scan_span(const PageSpan& span, KeyOrder order, RowSink& sink);
   void request_scan_pages(const PageSpan& span, uint32_t page, KeyOrder order, size_t row_count);
+  // For the rows of `page` within the bounds of `span`. Returns nullopt if the page is missing.
+  std::optional<uint32_t> count_page_rows(const PageSpan& span, uint32_t page);
   void record_merge_work(const PageSpan& span, uint32_t page, const char* base_page,
                          size_t delta_count);
   std::optional<uint64_t> count_range(RowFamily family, const KeyBounds& bounds, CountMode mode,

@@ -201,6 +201,18 @@ TEST_F(SliceStoreTest, CountWithCursorFinishesBesideContinualRemovalsAndCachesFe
   EXPECT_LT(get_store().get_cache().get_used_bytes(), shard.estimate_size().base_bytes / 20);
 }
 
+// Otherwise each count of a list that is being loaded merges all of its new rows again.
+TEST_F(SliceStoreTest, CountFoldsPageWithManyDeltas) {
+  ShardRows& shard = install_lists(1, 10);
+  shard.set_role(ShardRole::Leader);
+  settle_store();
+  change_links(shard, 0, 10, 1000, /*is_deletion=*/false);
+  for (int repetition = 0; repetition < 2; ++repetition) {
+    EXPECT_EQ(count_links(shard, 0).value(), 1000);
+    EXPECT_EQ(get_metrics().folded_page_count, 1);
+  }
+}
+
 TEST_F(SliceStoreTest, SamplesDivideRowsEvenly) {
   for (const uint64_t link_count : {40, 1000, 200'000}) {
     ShardRows& shard = install_lists(3, link_count);
