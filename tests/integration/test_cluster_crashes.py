@@ -4,7 +4,6 @@ import json
 import shutil
 import signal
 import socket
-import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -25,8 +24,21 @@ def test_cluster_is_healthy_after_a_late_node_has_saved_its_log_tail(cluster: Cl
     with socket.create_connection((HOST, late_node.port)) as connection:
         for node in other_nodes:
             node.pause()
-        connection.sendall(b"".join(b"EDGE.ADD follow %d 1\r\n" % source for source in range(100)))
-        time.sleep(0.1)  # The late node logs the writes of the shards that it leads.
+        for node in other_nodes:
+            node.wait_until_paused()
+        properties = b"unconfirmed-properties"
+        connection.sendall(
+            b"".join(
+                b"EDGE.ADD follow %d 1 PROPS %b\r\n" % (source, properties) for source in range(100)
+            )
+        )
+        log_directory = late_node.data_directory / "store/log"
+        wait_until(
+            lambda: any(
+                properties in path.read_bytes() for path in log_directory.glob("*.segment")
+            ),
+            "the late node has logged a write of a shard that it leads",
+        )
         kill_all_nodes(cluster)
     for node in other_nodes:
         node.start()
