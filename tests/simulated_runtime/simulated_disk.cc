@@ -15,6 +15,8 @@ std::string normalize_path(const std::string& path) {
   return normalized;
 }
 
+std::string get_parent_path(const std::string& path) { return normalize_path(path + "/.."); }
+
 void check_alignment(uint64_t offset, const char* address, size_t size_bytes) {
   HIVEGRAPH_CHECK(
       (offset | reinterpret_cast<uintptr_t>(address) | size_bytes) % File::alignment_bytes == 0,
@@ -107,9 +109,11 @@ void SimulatedDisk::record_unsynced_entry(const std::string& path) {
 absl::Status SimulatedDisk::sync_parent_directory(const std::string& path) {
   if (!has_directory_syncs_) return absl::OkStatus();
   RETURN_IF_ERROR(admit_mutation(/*needs_space=*/false));
-  const std::string directory = normalize_path(path + "/..");
-  std::erase_if(unsynced_entries_, [&](const auto& entry) {
-    return entry.first.substr(0, entry.first.rfind('/')) == directory;
+  const std::string directory = get_parent_path(path);
+  std::erase_if(unsynced_entries_,
+                [&](const auto& entry) { return get_parent_path(entry.first) == directory; });
+  std::erase_if(unsynced_renames_, [&](const UnsyncedRename& rename) {
+    return get_parent_path(rename.target) == directory;
   });
   return absl::OkStatus();
 }
@@ -155,14 +159,38 @@ absl::Status SimulatedDisk::rename_path(const std::string& source, const std::st
   if (find_tree(target).size() > 1) {
     return absl::FailedPreconditionError(fmt::format("directory {} is not empty", target));
   }
-  const InodeMap tree = find_tree(source);
   RETURN_IF_ERROR(admit_mutation(/*needs_space=*/false));
+  if (has_directory_syncs_) {
+    unsynced_renames_.push_back({normalize_path(source), normalize_path(target), source_inode,
+                                 find_inode(target).value_or(nullptr)});
+  }
+  move_tree(source, target);
+  update_change_time(*source_inode);
+  if (get_parent_path(source) != get_parent_path(target)) {
+    RETURN_IF_ERROR(sync_parent_directory(target));
+  }
+  return sync_parent_directory(source);
+}
+
+void SimulatedDisk::move_tree(const std::string& source, const std::string& target) {
+  const InodeMap tree = find_tree(source);
   for (const auto& [path, inode] : tree) {
     inodes_.erase(path);
     inodes_[normalize_path(target) + path.substr(tree.begin()->first.size())] = inode;
   }
-  update_change_time(*source_inode);
-  return sync_parent_directory(source);
+}
+
+void SimulatedDisk::lose_unsynced_renames() {
+  for (; !unsynced_renames_.empty(); unsynced_renames_.pop_back()) {
+    const UnsyncedRename& rename = unsynced_renames_.back();
+    // A later change of either name keeps the rename.
+    const bool is_reversible = find_inode(rename.target).value_or(nullptr) == rename.inode &&
+                               !find_inode(rename.source).ok() &&
+                               find_inode(get_parent_path(rename.source)).ok();
+    if (!is_reversible || scheduler_.draw_boolean(0.5)) continue;
+    move_tree(rename.target, rename.source);
+    if (rename.replaced_inode) inodes_[rename.target] = rename.replaced_inode;
+  }
 }
 
 absl::Status SimulatedDisk::remove_path(const std::string& path) {
@@ -194,6 +222,7 @@ DiskImage SimulatedDisk::copy_image() const {
 void SimulatedDisk::restore_image(const DiskImage& image, RestoreLevel level) {
   inodes_.clear();
   unsynced_entries_.clear();
+  unsynced_renames_.clear();
   for (const auto& [path, original] : image) {
     const auto& inode = inodes_[path] = std::make_shared<Inode>(original);
     if (level == RestoreLevel::File) inode->identity = generate_identity();
@@ -215,6 +244,7 @@ void SimulatedDisk::clear_interruption() {
 }
 
 void SimulatedDisk::lose_unsynced_writes() {
+  lose_unsynced_renames();
   for (const auto& [path, earlier_inodes] : std::exchange(unsynced_entries_, {})) {
     const size_t index = scheduler_.draw_below(earlier_inodes.size() + 1);
     if (index == earlier_inodes.size()) continue;

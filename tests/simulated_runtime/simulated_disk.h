@@ -63,9 +63,9 @@ class SimulatedDisk final : public FileSystem {
   bool has_lacked_space() const { return has_lacked_space_; }
   static constexpr uint64_t capacity_bytes = uint64_t{1} << 40;
 
-  // From now on, creating, replacing or removing a path takes the several mutations that it takes
-  // on a real file system. A crash before the last one, the sync of the directory, leaves the
-  // change visible, and a power loss can then undo it.
+  // From now on, creating, replacing, renaming or removing a path takes the several mutations that
+  // it takes on a real file system. A crash before the last one, the sync of the directory, leaves
+  // the change visible, and a power loss can then undo it.
   void enable_directory_syncs() { has_directory_syncs_ = true; }
 
   // Flips one bit of a random non-empty file at or under `path`. Returns false if there is none.
@@ -92,10 +92,20 @@ class SimulatedDisk final : public FileSystem {
  private:
   using InodeMap = std::map<std::string, std::shared_ptr<Inode>>;
 
+  // A power loss undoes a rename as a whole or not at all.
+  struct UnsyncedRename {
+    std::string source;
+    std::string target;
+    std::shared_ptr<Inode> inode;
+    std::shared_ptr<Inode> replaced_inode;  // Null if `target` was new.
+  };
+
   absl::StatusOr<std::shared_ptr<Inode>> find_inode(const std::string& path) const;
   absl::StatusOr<std::shared_ptr<Inode>> create_inode(const std::string& path);
   // Returns `path` and its descendants.
   InodeMap find_tree(const std::string& path) const;
+  void move_tree(const std::string& source, const std::string& target);
+  void lose_unsynced_renames();
   FileIdentity generate_identity();
   // Call it before the entry `path` changes.
   void record_unsynced_entry(const std::string& path);
@@ -107,6 +117,7 @@ class SimulatedDisk final : public FileSystem {
   bool has_directory_syncs_ = false;
   // The earlier inodes of each path since its directory was last synced. Null stands for absence.
   std::map<std::string, std::vector<std::shared_ptr<Inode>>> unsynced_entries_;
+  std::vector<UnsyncedRename> unsynced_renames_;  // Oldest first.
   DelayRange latency_{100us, 1ms};
   bool is_stalled_ = false;
   bool is_full_ = false;

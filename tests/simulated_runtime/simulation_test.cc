@@ -90,6 +90,28 @@ TEST_F(SimulationTest, OnlyFileLevelRestoreChangesIdentity) {
   EXPECT_EQ(*disk.read_file("marker"), "old");
 }
 
+TEST_F(SimulationTest, PowerLossKeepsOrUndoesAnUnsyncedRenameAsAWhole) {
+  SimulatedDisk& disk = machine_.disk;
+  disk.enable_directory_syncs();
+  const auto collect_states = [&](size_t mutation_count) {
+    std::set<std::string> states;
+    for (int round = 0; round < 50; ++round) {
+      EXPECT_TRUE(disk.write_file("source", "new").ok());
+      EXPECT_TRUE(disk.write_file("target", "old").ok());
+      disk.interrupt_after(mutation_count, [] {});
+      disk.rename_path("source", "target").IgnoreError();
+      disk.clear_interruption();
+      disk.lose_unsynced_writes();
+      states.insert(disk.read_file("source").value_or("none") + ' ' +
+                    disk.read_file("target").value_or("none"));
+    }
+    return states;
+  };
+  EXPECT_THAT(collect_states(0), ElementsAre("new old"));
+  EXPECT_THAT(collect_states(1), ElementsAre("new old", "none new"));
+  EXPECT_THAT(collect_states(2), ElementsAre("none new"));
+}
+
 TEST_F(SimulationTest, FileMovesWithItsDirectory) {
   ASSERT_TRUE(machine_.disk.create_directories("/data/engine").ok());
   ASSERT_TRUE(machine_.disk.write_file("/data/engine/rows", "").ok());
