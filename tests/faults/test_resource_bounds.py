@@ -25,8 +25,9 @@ def measure_log_mib(node: Node) -> int:
 
 
 def count_read_bytes(node: Node) -> int:
-    """Covers files, and not sockets."""
-    return int(re.search(r"rchar: (\d+)", Path(f"/proc/{node.process.pid}/io").read_text())[1])
+    """Covers files, and not sockets. `rchar` omits asynchronous reads, and `read_bytes` tmpfs."""
+    counters = Path(f"/proc/{node.process.pid}/io").read_text()
+    return sum(map(int, re.findall(r"^(?:rchar|read_bytes): (\d+)", counters, re.MULTILINE)))
 
 
 def start_only_node(cluster: Cluster) -> Node:
@@ -157,11 +158,13 @@ def test_long_keys_with_common_prefix_are_evicted(
 
 
 def test_vertex_scan_does_not_read_large_properties(create_cluster: Callable[..., Cluster]) -> None:
-    cluster = create_cluster(1, thread_count=1, server_arguments=["--checkpoint-interval-ms=200"])
+    cluster = create_cluster(
+        1, thread_count=1, memory_mib=MEMORY_MIB, server_arguments=["--checkpoint-interval-ms=200"]
+    )
     node = start_only_node(cluster)
     client = node.connect()
-    sources = list(range(8))
-    for source in sources:  # Each has 6 MB of properties.
+    sources = list(range(32))
+    for source in sources:  # Each has 6 MB of properties, so together they exceed the cache.
         execute_pipeline(
             client,
             [
@@ -173,7 +176,7 @@ def test_vertex_scan_does_not_read_large_properties(create_cluster: Callable[...
     def has_saved_properties() -> bool:
         metrics = client.info()
         is_idle = not (metrics["unsaved_delta_bytes"] or metrics["engine_busy"])
-        return is_idle and metrics["engine_disk_bytes"] > 48e6
+        return is_idle and metrics["engine_disk_bytes"] > len(sources) * 6e6
 
     wait_until(has_saved_properties, "the properties are in files")
     initial_read_bytes = count_read_bytes(node)
@@ -184,4 +187,11 @@ def test_vertex_scan_does_not_read_large_properties(create_cluster: Callable[...
         if int(cursor) == 0:
             break
     assert sorted(vertices) == sources
-    assert count_read_bytes(node) - initial_read_bytes < 6e6
+    scan_read_bytes = count_read_bytes(node)
+    assert scan_read_bytes - initial_read_bytes < 6e6
+
+    # The control: many properties were not cached, and the counters show their reads.
+    for source in sources:
+        commands = [("EDGE.GET", "follow", source, 100 + index) for index in range(200)]
+        execute_pipeline(client, commands)
+    assert count_read_bytes(node) - scan_read_bytes > 48e6

@@ -12,7 +12,9 @@ TEST_F(ScanQueueTest, RefusesExcessScansAndKeepsNoBacklog) {
   start_cluster();
   const std::string value(16 * kibibyte, 'v');
   for (size_t index = 0; index < row_count; ++index) {
-    ASSERT_TRUE(write_value({.key = fmt::format("{:03}", index), .value = value}).ok());
+    const std::string key = fmt::format("{:03}", index);
+    expected_rows_[key] = value;
+    ASSERT_TRUE(write_value({.key = key, .value = value}).ok());
   }
   simulation_.run_for(5s);
   machines_[0]->disk.set_latency({20ms, 20ms});
@@ -23,7 +25,8 @@ TEST_F(ScanQueueTest, RefusesExcessScansAndKeepsNoBacklog) {
   for (size_t index = 0; index < 15'000; ++index) {
     if (index == 10'000) reply_counts.clear();
     reactor.post([&] {
-      client.service->scan_range(fmt::format("{:03}", index * 7 % row_count), "", 1, reactor.get_time() + 5s,
+      client.service->scan_range(fmt::format("{:03}", index * 7 % row_count), "", 1,
+                                 reactor.get_time() + 5s,
                                  [&](const auto& rows) { ++reply_counts[rows.status().code()]; });
     });
     simulation_.run_for(1ms);
@@ -36,6 +39,8 @@ TEST_F(ScanQueueTest, RefusesExcessScansAndKeepsNoBacklog) {
         node.service->scan_range("", "", 1, deadline, on_done);
       });
   EXPECT_EQ(rows.value(), (KeyValueService::Rows{{"000", value}}));
+  machines_[0]->disk.set_latency({100us, 1ms});
+  expect_all_rows();
 }
 
 }  // namespace

@@ -35,6 +35,10 @@ TEST_F(NodeStoreTest, ScanStepsOverDeletedKeysOnce) {
   options_.slice_store.min_delta_budget_bytes = 64 * kibibyte;
   start_cluster();
   put_rows(3000);
+  simulation_.run_for(2 * options_.checkpoint_interval);
+  // No rewrite removes the deleted rows from the bases.
+  options_.rewrite_reserve_bytes = 4 * simulation::SimulatedDisk::capacity_bytes;
+  restart_servers();
   const auto measure_scan = [&] {
     const auto start_time = nodes_[0]->runtime.get_reactor(0).get_time();
     const auto rows = wait_for_result<KeyValueService::Rows>(
@@ -49,8 +53,12 @@ TEST_F(NodeStoreTest, ScanStepsOverDeletedKeysOnce) {
         write_value({.operation = KeyValueOperation::Delete, .key = expected_rows_.begin()->first})
             .ok());
   }
+  restart_servers();
+  simulation_.run_for(5s);
+  expect_admin_success({.operation = AdminOperation::TransferLeader, .nodes = {get_node_id(0)}});
   machines_[0]->disk.set_latency({100ms, 100ms});
-  measure_scan();
+  EXPECT_GT(measure_scan(), 200ms);
+  EXPECT_GT(get_statistics(0).engine_metrics.loaded_page_count, 50U);
   EXPECT_LT(measure_scan(), 200ms);
   put_rows(1);
   EXPECT_LT(measure_scan(), 200ms);

@@ -48,17 +48,43 @@ TEST_F(NodeStoreTest, SendsSnapshotWithoutCheckpoint) {
   expect_admin_success({.operation = AdminOperation::CompareReplicas});
 }
 
-TEST_F(NodeStoreTest, PlannedTransferWaitsUntilTheSuccessorHasPrefetched) {
-  options_.slice_store.min_delta_budget_bytes = kibibyte;
-  start_cluster();
-  put_rows(500);
-  simulation_.run_for(5s);
-  nodes_[1]->runtime.set_executor_delay("slice-io", 1s);
+// Node 1 follows, has no cached page, and reads slowly.
+class ColdFollowerTest : public NodeStoreTest {
+ protected:
+  void SetUp() override {
+    options_.slice_store.min_delta_budget_bytes = kibibyte;
+    start_cluster();
+    put_rows(500);
+    simulation_.run_for(5s);
+    nodes_[1]->runtime.set_executor_delay("slice-io", 1s);
+    ASSERT_EQ(get_statistics(1).engine_metrics.prefetched_page_count, 0U);
+  }
+
+  void expect_prefetch_before_election() {
+    ASSERT_TRUE(simulation_.run_until([&] { return get_statistics(1).leader_count == 1; }));
+    EXPECT_GT(get_statistics(1).engine_metrics.prefetched_page_count, 10U);
+    expect_all_rows();
+    EXPECT_EQ(get_statistics(1).engine_metrics.miss_count, 0U);
+  }
+};
+
+TEST_F(ColdFollowerTest, PrefetchesBeforeLeaderTransfer) {
   start_admin({.operation = AdminOperation::TransferLeader, .nodes = {get_node_id(1)}});
-  ASSERT_TRUE(simulation_.run_until([&] { return get_statistics(1).leader_count == 1; }));
-  EXPECT_GT(get_statistics(1).engine_metrics.prefetched_page_count, 10U);
-  expect_all_rows();
-  EXPECT_EQ(get_statistics(1).engine_metrics.miss_count, 0U);
+  expect_prefetch_before_election();
+}
+
+TEST_F(ColdFollowerTest, ShardIsNotBusyWhileTransferAwaitsPrefetch) {
+  start_admin({.operation = AdminOperation::TransferLeader, .nodes = {get_node_id(1)}});
+  simulation_.run_for(300ms);
+  ASSERT_EQ(get_statistics(0).leader_count, 1U);
+  EXPECT_FALSE(nodes_[0]->get_store().list_replicas().front().is_changing);
+  expect_prefetch_before_election();
+}
+
+TEST_F(ColdFollowerTest, PrefetchesBeforeItsLeaderMovesAway) {
+  start_admin({.operation = AdminOperation::ChangeReplicas,
+               .nodes = {get_node_id(1), get_node_id(2), get_node_id(3)}});
+  expect_prefetch_before_election();
 }
 
 TEST_F(NodeStoreTest, FollowerThatCannotApplyRefusesALeaderTransfer) {
@@ -135,8 +161,8 @@ TEST_F(SlowSnapshotTest, NeedsOneSnapshotWhenLeaderDiskIsNearlyFull) {
 TEST_F(SlowSnapshotTest, CatchesUpFromMemoryWhenLeaderDiskIsFull) {
   start_move(/*row_count=*/100, /*raft_log_size_bytes=*/mebibyte);
   machines_[0]->disk.set_free_bytes(mebibyte);
-  // A snapshot that began after the first overwrites would send each row twice.
-  simulation_.run_for(1s);
+  // The snapshot begins within this time. After the first overwrites it would send each row twice.
+  simulation_.run_for(300ms);
   write_periodically(/*rows_per_second=*/100, /*duration=*/40s);
   expect_move_within(1s);
 }
