@@ -27,8 +27,7 @@ constexpr size_t max_run_count = 512;
 constexpr size_t max_pass_count = 256;
 // Reading this many takes long enough for the progress line to seem stuck.
 constexpr uint64_t min_announced_edge_count = 5'000'000;
-// A cached link takes about 20 bytes on each of three replicas, and a third of a cache can be
-// dirty.
+// Keeps the pages and the deltas of one pass well within the memory of the leaders.
 constexpr uint64_t cluster_memory_bytes_per_pass_edge = 256;
 
 // Returns the records whose edges are stored with their time.

@@ -7,7 +7,7 @@
 
 namespace hivegraph::cluster {
 
-// Compares the free disk space with a reserve for the log, checkpoints and compactions, which reads
+// Compares the free disk space with a reserve for the log, checkpoints and rewrites, which reads
 // and removals need. See journal/full-disks.md.
 class DiskMonitor {
  public:

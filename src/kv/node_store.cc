@@ -46,7 +46,6 @@ class RecoveredNodeStore final : public NodeStore {
                                   *log_,
                                   options_,
                                   runtime_.create_executor("scan", reactor_count, Foreground),
-                                  runtime_.create_executor("bulk", reactor_count + 1, Background),
                                   vote_epochs_};
     std::vector<RecoveredState> shares =
         distribute_replicas(std::exchange(recovered_, {}), reactor_count);

@@ -112,7 +112,7 @@ class OfflineReplay {
     RETURN_IF_ERROR(add_writes(state));
     Executor& executor = offline.directory->get_background_executor();
     offline.store = std::make_unique<ReactorStore>(
-        NodeResources{runtime, *offline.directory, offline.log, options_, executor, executor,
+        NodeResources{runtime, *offline.directory, offline.log, options_, executor,
                       offline.vote_epochs, /*is_offline=*/true},
         runtime.get_reactor(0), offline.endpoint, std::move(state));
     return absl::OkStatus();

@@ -31,7 +31,7 @@ struct ShardStatus {
   raft::Position freeze_position;     // Of the last Freeze entry.
   raft::Position last_position;       // Of the log. Set by Store::list_replicas, on any replica.
   uint64_t unapplied_size_bytes = 0;  // Of the committed entries. Set likewise.
-  bool is_recovering = false;  // Its log is being replayed or its cache warmed. Set likewise.
+  bool is_recovering = false;  // It replays its log or catches up from a spool. Set likewise.
   // See raft::HardState. Both are set likewise.
   bool is_quarantined = false;
   bool is_damaged = false;

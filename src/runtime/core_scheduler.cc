@@ -28,11 +28,9 @@ constexpr Duration mean_usage_duration = 20s;
 constexpr double tolerated_delay_ratio = 1.25;
 constexpr double min_share_factor = 1.0 / 16;
 
-// The ratio of a recurring class's base share to its mean usage, and 0 for the other classes. A
-// checkpoint holds memory while it runs.
+// The ratio of a recurring class's base share to its mean usage, and 0 for the other classes.
 constexpr double get_pace_ratio(WorkClass work_class) {
-  if (work_class == WorkClass::Checkpoint) return 1.75;
-  return work_class == WorkClass::Compaction ? 1.25 : 0;
+  return work_class == WorkClass::Rewrite ? 1.25 : 0;
 }
 
 double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }

@@ -15,14 +15,12 @@
 namespace hivegraph {
 
 enum class WorkClass : uint8_t {
-  Checkpoint,
-  Compaction,
+  Rewrite,
   Transfer,  // Of log entries to a lagging replica.
   Snapshot,
   Warming,      // Of the cache.
   Bulk,         // Scans and loads that a client has requested.
-  Eviction,     // And defragmentation of the cache.
-  Maintenance,  // Scrubbing, size measurements and the release of memory.
+  Maintenance,  // Scrubbing, status summaries and other background jobs.
 };
 
 struct SchedulerOptions {
@@ -47,8 +45,8 @@ struct ReadWaits {
 
 // Each class of work is a token bucket that fills at its CPU share. The share has two parts:
 // - A guarantee that rises with the class's backlog, so it settles where the work keeps up.
-//   Checkpoints and compactions recur, so theirs starts slightly above their mean usage, which
-//   keeps their pace even. Guarantees yield while iterations or syncs are slower than usual.
+//   Rewrites recur, so theirs starts slightly above their mean usage, which keeps their pace even.
+//   Guarantees yield while iterations or syncs are slower than usual.
 // - An equal part of the spare share, which rises additively while interactive requests meet the
 //   targets for the reactor and the disk, and otherwise falls multiplicatively.
 // Without interactive load nothing waits. Only performance depends on this class.

@@ -54,28 +54,27 @@ class CoreSchedulerTest : public testing::Test {
 TEST_F(CoreSchedulerTest, DelaysNothingBesideOccasionalRequests) {
   for (int request = 0; request < 100; ++request) {
     serve_requests(100ms, 100ms);
-    scheduler_.add_usage(Compaction, 100ms);
-    EXPECT_EQ(scheduler_.get_resume_time(Compaction, now_), now_);
+    scheduler_.add_usage(Rewrite, 100ms);
+    EXPECT_EQ(scheduler_.get_resume_time(Rewrite, now_), now_);
   }
 }
 
 TEST_F(CoreSchedulerTest, DelaysNothingAfterInteractiveLoadEnds) {
   serve_requests(1s, long_iteration);
-  EXPECT_LT(scheduler_.get_cpu_share(Compaction, now_), 0.1);
-  EXPECT_EQ(scheduler_.get_cpu_share(Compaction, now_ + 1s), 1);
+  EXPECT_LT(scheduler_.get_cpu_share(Rewrite, now_), 0.1);
+  EXPECT_EQ(scheduler_.get_cpu_share(Rewrite, now_ + 1s), 1);
 }
 
 TEST_F(CoreSchedulerTest, ShareFollowsBacklogWhenReactorIsCongested) {
-  EXPECT_NEAR(measure_shares({Compaction}, long_iteration)[0], options.min_cpu_share, 0.01);
-  scheduler_.set_backlog(Compaction, 1);
-  EXPECT_NEAR(measure_shares({Compaction}, long_iteration)[0], options.max_guaranteed_cpu_share,
-              0.01);
+  EXPECT_NEAR(measure_shares({Rewrite}, long_iteration)[0], options.min_cpu_share, 0.01);
+  scheduler_.set_backlog(Rewrite, 1);
+  EXPECT_NEAR(measure_shares({Rewrite}, long_iteration)[0], options.max_guaranteed_cpu_share, 0.01);
 }
 
 TEST_F(CoreSchedulerTest, BoundsSumOfGuaranteesWithoutStarvingAnyClass) {
-  scheduler_.set_backlog(Checkpoint, 1);
-  scheduler_.set_backlog(Compaction, 1);
-  const auto shares = measure_shares({Checkpoint, Compaction, Maintenance}, long_iteration);
+  scheduler_.set_backlog(Transfer, 1);
+  scheduler_.set_backlog(Rewrite, 1);
+  const auto shares = measure_shares({Transfer, Rewrite, Maintenance}, long_iteration);
   EXPECT_NEAR(shares[0] + shares[1] + shares[2], options.max_guaranteed_cpu_share, 0.02);
   EXPECT_NEAR(shares[0], shares[1], 0.01);
   EXPECT_GT(shares[2], 0.01);
@@ -106,21 +105,21 @@ TEST_F(CoreSchedulerTest, WithdrawsSpareTimeWhenSyncsSlowDown) {
 }
 
 TEST_F(CoreSchedulerTest, GuaranteeYieldsToTransientCongestionOnly) {
-  scheduler_.set_backlog(Compaction, 1);
+  scheduler_.set_backlog(Rewrite, 1);
   serve_requests(5s, long_iteration);
   serve_requests(20ms, 4 * long_iteration);
-  EXPECT_LT(scheduler_.get_cpu_share(Compaction, now_), 0.1);
+  EXPECT_LT(scheduler_.get_cpu_share(Rewrite, now_), 0.1);
   serve_requests(10s, 4 * long_iteration);
-  EXPECT_NEAR(scheduler_.get_cpu_share(Compaction, now_), options.max_guaranteed_cpu_share, 0.01);
+  EXPECT_NEAR(scheduler_.get_cpu_share(Rewrite, now_), options.max_guaranteed_cpu_share, 0.01);
 }
 
 TEST_F(CoreSchedulerTest, GuaranteeYieldsToTransientSyncDelayOnly) {
-  scheduler_.set_backlog(Compaction, 1);
+  scheduler_.set_backlog(Rewrite, 1);
   serve_writes(5000, 1ms, long_iteration);
   serve_writes(20, 12ms, long_iteration);
-  EXPECT_LT(scheduler_.get_cpu_share(Compaction, now_), 0.1);
+  EXPECT_LT(scheduler_.get_cpu_share(Rewrite, now_), 0.1);
   serve_writes(5000, 12ms, long_iteration);
-  EXPECT_NEAR(scheduler_.get_cpu_share(Compaction, now_), options.max_guaranteed_cpu_share, 0.01);
+  EXPECT_NEAR(scheduler_.get_cpu_share(Rewrite, now_), options.max_guaranteed_cpu_share, 0.01);
 }
 
 TEST_F(CoreSchedulerTest, RecurringWorkRunsNearItsMeanShare) {
@@ -132,10 +131,10 @@ TEST_F(CoreSchedulerTest, RecurringWorkRunsNearItsMeanShare) {
     double remaining_count = period_iteration_count * mean_share;
     for (int iteration = 0; iteration < period_iteration_count; ++iteration) {
       serve_requests(long_iteration, long_iteration);
-      scheduler_.set_backlog(Checkpoint, 1.0 * iteration / period_iteration_count);
-      if (remaining_count <= 0 || scheduler_.get_resume_time(Checkpoint, now_) > now_) continue;
-      peak_share = std::max(peak_share, scheduler_.get_cpu_share(Checkpoint, now_));
-      scheduler_.add_usage(Checkpoint, long_iteration);
+      scheduler_.set_backlog(Rewrite, 1.0 * iteration / period_iteration_count);
+      if (remaining_count <= 0 || scheduler_.get_resume_time(Rewrite, now_) > now_) continue;
+      peak_share = std::max(peak_share, scheduler_.get_cpu_share(Rewrite, now_));
+      scheduler_.add_usage(Rewrite, long_iteration);
       --remaining_count;
     }
     ASSERT_LE(remaining_count, 0) << "period " << period;

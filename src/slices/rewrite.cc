@@ -132,7 +132,7 @@ Task<absl::Status> Rewrite::write_outputs(std::vector<SliceImage> images) {
       (output_count == 1 ? limits.max_base_bytes : expected_bytes_ / output_count) / 8 * 9;
   SliceBuilder builder(core_.directory, family, range, limits,
                        [this](const auto& page) { cache_transfer_.add_output_page(page); });
-  SliceScanner scanner(core_, std::move(images), range, WorkClass::Compaction,
+  SliceScanner scanner(core_, std::move(images), range, WorkClass::Rewrite,
                        [this](size_t slice_index, uint32_t page) {
                          cache_transfer_.begin_input_page(*inputs_[slice_index], page);
                        });
@@ -240,7 +240,7 @@ Task<absl::Status> resave_deltas(StoreCore& core, std::shared_ptr<Slice> slice) 
   const SliceImage image = slice->capture_image();
   Slice copy({.range = image.range}, slice->family);
   const absl::Status status =
-      co_await visit_deltas(core, image, WorkClass::Compaction, [&](std::span<const Delta> deltas) {
+      co_await visit_deltas(core, image, WorkClass::Rewrite, [&](std::span<const Delta> deltas) {
         for (const Delta& delta : deltas) copy.append_delta(delta);
       });
   core.report_error(status, slice.get());

@@ -47,7 +47,7 @@ SliceStore::SliceStore(Reactor& reactor, SliceDirectory& directory,
   recovered_state_ = {manifest.log_position, std::move(manifest.reactor_state)};
   for (ShardImage& image : manifest.shards) add_shard(std::move(image));
   core_.on_usage_updated = [this] {
-    core_.reactor.get_scheduler().set_backlog(WorkClass::Compaction, core_.get_backlog());
+    core_.reactor.get_scheduler().set_backlog(WorkClass::Rewrite, core_.get_backlog());
     maintenance_.wake_worker();
     prefetcher_.wake_worker();
     if (on_usage_changed_) on_usage_changed_();

@@ -1,6 +1,6 @@
 """A checked load of writes and scans on lists of all sizes, most of which are rarely used.
 
-A scan of such a list assembles it from tables and patches. cold_edges.py reads only single edges.
+A scan of such a list assembles it from pages and deltas. cold_edges.py reads only single edges.
 """
 
 import random

@@ -64,7 +64,6 @@ class Replica final : public Shard, private EntryApplier::Owner {
   StateMachine& get_state_machine() { return *applier_.find_state_machine(); }
   Route get_route() const;
   // The descriptor has not changed since this index was applied.
-  raft::Index get_descriptor_index() const { return descriptor_index_; }
   // An estimate of the logical size, which differs between replicas. Zero after detach_rows().
   uint64_t get_size_bytes() const;
 

@@ -22,7 +22,6 @@ struct NodeResources {
   storage::Log& log;
   const StoreOptions& options;
   Executor& scan_executor;  // Blocking jobs that a client or an operator waits for.
-  Executor& bulk_executor;  // Other blocking jobs.
   VoteEpochs& vote_epochs;
   // The store is never started. It saves its committed entries' changes, and stops the runtime.
   bool is_offline = false;

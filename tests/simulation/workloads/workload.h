@@ -44,7 +44,6 @@ class Workload {
   GraphModel graph_;
   KeyValueWorkload key_value_;
   RespWorkload resp_;
-  // A vertex scan forces a checkpoint, so seeds with them rarely replay a long log.
   bool scans_vertices_;
   bool has_conditional_writes_;
   size_t pending_operation_count_ = 0;
