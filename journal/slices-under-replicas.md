@@ -29,3 +29,40 @@ that joined them, and replaced the write-back cache, RocksDB and the page engine
 - **The manifest was not small.** It holds the outcomes of the last 5 s of writes: 16 MB for each copy at 93,000
   operations per second and core. It was built in three buffers and written through the page cache, once for each 1/32 of the
   memory in deltas, which took 4.6% of the CPU on tmpfs.
+- **An import kept 797 MB of delta files for 91 MB of deltas.** Resaves yielded to urgent rewrites, and an import's rewrites
+  are always urgent. Up to eight resaves now precede each one.
+
+## Where the time goes
+
+`run_deployment.py --size 0.25 --cores-per-node 1 --mode saturation`, on a shared machine whose other CPUs were saturated. One
+binary needed 8.6 to 11.4 µs per operation there, so the changes below are judged by counts and by shares of the profile.
+The limit is about 5 µs.
+
+| Share of the servers' CPU | % |
+|---|--:|
+| Kernel: sends 8, the log's writes and syncs 7, other I/O and switches | 26 |
+| `slices/`: reads and their prefetch hints 12, apply 4, rewrites 5 | 20 |
+| `kv/`: routing, replicas, read confirmation | 12 |
+| `server/`: parsing, ordering, replies | 12 |
+| `graph/` | 11 |
+| Copying, the allocator and other libraries | 11 |
+| `raft/`, `rpc/`, `trace/`, the reactor | 7 |
+
+| Change | Gain by itself |
+|---|---|
+| Stream the manifest with direct I/O, and write deltas without a manifest | Saving fell from 4.6 to 0.4% of the CPU, but the first figure is from tmpfs and the second includes the next row. No page cache remains. |
+| Dense outcome arrays, with 64 MiB of log for each reactor in place of 28 | 668 to 566 bytes per write and replica, in one run each |
+| Prefetch whole delta lists, index 16 deltas at a time, and prefetch a rewrite's next page | `slices/` fell from 22.1 to 20.2% of the profile. `slice_benchmark` showed no difference. |
+| Resaves between urgent rewrites | The import's peak disk use fell from 1.68 and 1.87 to 1.28 and 1.24 times 32 B per edge and replica. |
+| A binary search in delta lists of equal sizes, and a hint of the last leaf | None: 21.0 against 20.2% at saturation, and 42.7% either way in an import. Not kept. |
+
+No function of the program has more than 4% now. What stands in the way:
+
+- Most of the cache has small pages, because it fills while requests arrive ([reactor-stalls.md](reactor-stalls.md)). Half of
+  the samples in `prefetch_keys()` are on two prefetch instructions, probably waiting for page walks.
+- With 210 MiB for each node, an operation needs 0.35 loads and 17 µs. The kernel takes about half of a load's 22 µs. Only 80 MB hold
+  pages, and a page holds many lists that nobody reads.
+- A rewrite waits one reactor iteration for each read and each write. At saturation the deltas therefore settle at 1.5 times
+  their budget. With `--properties` in 170 MiB they reached twice the budget, and the slowest 1% of the writes waited 100 ms
+  for apply. Reading ahead would shorten that, but more rewriting also costs CPU.
+- An import spends 43% of its CPU in `slices/`, because it builds its bases from deltas.
