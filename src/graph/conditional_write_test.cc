@@ -94,6 +94,29 @@ class ConditionalWriteTest : public GraphFixture, public testing::WithParamInter
     return created_count;
   }
 
+  // The add of `follow` gets the lower version, but its intent is logged only after the other add
+  // has sent its reads. That one is then still being checked. Returns how many were created.
+  size_t race_with_late_intent(const WriteConditions& conditions, const EdgeId& other_edge,
+                               WriteConditions other_conditions) {
+    TestShard& shard = find_owner(follow, SectionKind::Index);
+    shard.is_log_paused = true;
+    simulation.schedule_after(40ms, [&shard] { shard.is_log_paused = false; });
+    std::array<PendingResult<bool>, 2> results;
+    start_add(follow, conditions, results[0]);
+    simulation.run_for(10ms);
+    const EdgeId slow_guard = make_edge(8, 9);
+    other_conditions.guards.push_back({slow_guard, /*must_exist=*/false});
+    start_add(other_edge, other_conditions, results[1]);
+    delay_request(200ms, [&](const kv::ReceivedRequest& received) {
+      return received.request.key == get_edge_key(slow_guard, 0, SectionKind::Index).view();
+    });
+    return std::ranges::count_if(results, [&](const auto& pending) {
+      const absl::StatusOr<bool> result = wait_for_result(pending);
+      EXPECT_TRUE(result.ok() || find_rejection(result)) << result.status();
+      return result.value_or(false);
+    });
+  }
+
   void remove_all_follows() {
     for (const Link link : scan_list(follow.get_forward_list())) {
       ASSERT_TRUE(remove_edge({follow.type, follow.source, link.neighbor}).value());
@@ -272,6 +295,14 @@ TEST_P(ConditionalWriteTest, ExactlyOneOfTwoMutuallyGuardedAddsSucceeds) {
     EXPECT_EQ(remove_edge(follow).value(), has_follow_won);
     EXPECT_EQ(remove_edge(block).value(), !has_follow_won);
   }
+}
+
+TEST_P(ConditionalWriteTest, YieldsToLaterAddThatHasMissedItsIntent) {
+  EXPECT_EQ(race_with_late_intent(unless_blocked, block, {.guards = {{follow, false}}}), 1);
+}
+
+TEST_P(ConditionalWriteTest, LimitCountsEarlierAddWhoseIntentIsLoggedLate) {
+  EXPECT_EQ(race_with_late_intent({.max_degree = 1}, make_edge(1, 30), {.max_degree = 1}), 1);
 }
 
 TEST_P(ConditionalWriteTest, UnavailableGuardFailsCertainlyAndReleasesReaders) {
