@@ -442,7 +442,7 @@ void Coordinator::finish_begin(std::string_view command, const kv::Responder* re
   }
   IntentList prepared;
   IntentList unprepared;
-  uint32_t reply_index = 0;
+  uint16_t reply_index = 0;
   for (Intent* intent : intents) {
     while (outcomes[reply_index] != Outcome::Pending) ++reply_index;
     intent->reply = reply;

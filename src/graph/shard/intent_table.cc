@@ -22,7 +22,8 @@ Intent& IntentTable::add_intent(const IntentRecord& record, raft::Index log_inde
   }
   if (2 * intent_count_ >= bucket_count_) grow_buckets();
   Intent& intent = *pool_->acquire();
-  intent = {record, log_index};
+  intent = {record};
+  intent.log_index = log_index;
   intent.id = IntentId{++last_id_};
   link_intent(intent);
   ++intent_count_;

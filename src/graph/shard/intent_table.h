@@ -66,12 +66,13 @@ struct ChainLink {
 
 // An intent with the state that is not replicated, which must not affect apply.
 struct Intent : IntentRecord {
-  raft::Index log_index = 0;  // Of the entry that created it. Zero if that is not in this log.
+  // The first five fields fill the tail padding of IntentRecord.
   IntentPhase phase = IntentPhase::New;
   WriteStep requested_step{};
   bool is_undo_proposed = false;  // The serving leader has proposed a decision that undoes it.
   Outcome check_result = Outcome::Pending;  // Unless this replica has completed its check.
-  uint32_t reply_index = 0;
+  uint16_t reply_index = 0;                 // Below max_bulk_edge_count.
+  raft::Index log_index = 0;  // Of the entry that created it. Zero if that is not in this log.
   PendingReply* reply = nullptr;
   MonotonicTime request_time;  // Of the request in flight, or the maximum if it is a repetition.
   std::array<ChainLink, 3> chain_links;  // Private to IntentTable.
