@@ -46,6 +46,36 @@ finishes its checks. Shards split and merge, and the holder of a `Prepare` sends
 | A part counts before it has closed the reader's version | A shard with a slow clock then assigns a lower version, and neither add counts the other. |
 | A rejection is not recorded | A duplicate of a rejected `XX` updates the next edge. |
 
+All six scenarios passed 10,000 schedules each.
+
+## Results
+
+`HIVEGRAPH_RACE_ROUNDS=100000` ran the four races of `test_conditional_writes.py` through three nodes, once on each storage engine. No round
+broke a promise. A third of the guarded rounds, and one limited round of each batch, were on a split list. These are the replies on the slice store:
+
+| Race | Rounds | Succeeded | Rejected |
+|---|--:|--:|--:|
+| A follow and a block | 100,002 | 44,680 | 55,322 |
+| An acceptance and a cancellation | 100,002 | 46,376 | 53,626 |
+| An update and a removal | 100,002 | 63,784 | 36,218 |
+| Nine adds and three free links | 100,002 | 300,006 | 600,012 |
+
+Two seeds of `test_conditional_races_under_faults` added 4,454 rounds of each under 21 faults, on the earlier engine.
+
+One run of 1,500 alternating adds of each kind, from Python to three local nodes on two shared CPUs with data in memory, had these medians in ms:
+0.48 without a condition and with `NX`, 0.53 with a guard or a limit, 0.60 with four guards, and 0.52 for a rejection. That is loopback, so it shows the work and not the round trip.
+Writes without conditions have the same requests and log entries as before; a saved intent has one more byte.
+
+Each count visits all intents of its list, so a burst on one list is quadratic. 9,000 connections that added to one list at once filled a limit of 1,000 exactly, in 0.35 s.
+That took 1.8 s before the slice store's counts folded their pages. One count for all of a leader's checks would remove that.
+
+| Patch in `tests/faults/defects` | Caught by |
+|---|---|
+| `invert-guard`, `ignore-expected-time` | Unit tests, the simulator and the history checker |
+| `ignore-undecided-adds` | Unit tests, the simulator and the races on real processes |
+| `ignore-undecided-guard`, `commit-unchecked-intent` | Unit tests and the simulator. 1,000 rounds on real processes missed the first. |
+| `ignore-later-guard`, `count-below-watermark`, `skip-forward-veto` | Only unit tests; 80 simulator seeds missed them. The first two survived until they got tests that log a lower rank late. |
+
 ## Mistakes
 
 - The first design vetoed only at the reverse link, as the plan said. The existing veto follows a refused `Prepare`, which is what fences the forward link, and the rule that fences need not refuse lower versions relies on that.
