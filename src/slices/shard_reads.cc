@@ -324,16 +324,23 @@ std::optional<uint32_t> ShardRows::count_page_rows(const PageSpan& span, uint32_
 
 inline void ShardRows::record_merge_work(const PageSpan& span, uint32_t page, const char* base_page,
                                          size_t delta_count) {
-  if (delta_count < min_later_fold_delta_count) return;
+  if (delta_count == 0) return;
   DeltaIndex& index = span.open.index;
-  if (delta_count < min_first_fold_delta_count && !index.is_folded(page)) return;
-  merge_work_ += delta_count;
-  // A fold copies values, which a read only points to.
-  if (merge_work_ < max_merge_work ||
-      (span.slice.family == RowFamily::General && !index.has_leaves(page))) {
-    return;
+  // A page without remaining rows is folded at once, so that later scans skip it. Deletions of
+  // absent keys lower its estimated count too.
+  if (index.get_row_count(page) > 0 || index.resolve_row_count(page, base_page).row_count > 0) {
+    if (delta_count < min_later_fold_delta_count ||
+        (delta_count < min_first_fold_delta_count && !index.is_folded(page))) {
+      return;
+    }
+    merge_work_ += delta_count;
+    // A fold copies values, which a read only points to.
+    if (merge_work_ < max_merge_work ||
+        (span.slice.family == RowFamily::General && !index.has_leaves(page))) {
+      return;
+    }
+    merge_work_ = 0;
   }
-  merge_work_ = 0;
   const size_t previous_bytes = index.get_delta_memory_bytes();
   index.fold_page(page, base_page);
   span.open.pages->erase_page(page);

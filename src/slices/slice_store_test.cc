@@ -213,6 +213,30 @@ TEST_F(SliceStoreTest, CountFoldsPageWithManyDeltas) {
   }
 }
 
+TEST_F(SliceStoreTest, OneScanFoldsEveryEmptiedPageThatItPasses) {
+  struct KeyCollector final : RowSink {
+    bool add_row(std::string_view key, std::string_view /*value*/) override {
+      keys.emplace_back(key);
+      return true;
+    }
+    std::vector<std::string> keys;
+  } collector;
+  const RowShape shape{.row_count = 200, .key_size_bytes = 12, .value_size_bytes = 400};
+  ShardRows& shard = install_values(shape);
+  shard.set_role(ShardRole::Leader);
+  settle_store();
+  storage::MutationBatch batch;
+  for (size_t index = 0; index + 1 < shape.row_count; ++index) {
+    batch.delete_row(RowFamily::General, shape.create_key(index));
+  }
+  shard.apply_batch(batch);
+  EXPECT_EQ(shard.scan_rows(RowFamily::General, KeyBounds::get_unbounded(), KeyOrder::Ascending,
+                            collector),
+            ShardRows::ScanEnd::EndOfRange);
+  EXPECT_EQ(collector.keys, std::vector{shape.create_key(shape.row_count - 1)});
+  EXPECT_EQ(get_metrics().folded_page_count + 1, get_metrics().prefetched_page_count);
+}
+
 TEST_F(SliceStoreTest, SamplesDivideRowsEvenly) {
   for (const uint64_t link_count : {40, 1000, 200'000}) {
     ShardRows& shard = install_lists(3, link_count);
