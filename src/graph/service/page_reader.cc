@@ -99,6 +99,9 @@ bool PageReader::add_links(Operation& operation, const ReadReply& reply,
 void PageReader::complete_page(Operation& operation, LinkSpan links, std::optional<Link> next) {
   Page page{.reversed_links = links};
   const ReadRequest& request = operation.request;
+  // A full page that ends a sub-partition has also covered the positions up to the next one. The
+  // next page must read them again, because links can be added there meanwhile.
+  if (next && !links.empty()) next = get_next_link(links[0], request.get_order());
   if (next) page.remaining_range = request.range.get_remainder(*next, request.get_order());
   finish_operation(operation, page);
 }
