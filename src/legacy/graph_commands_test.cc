@@ -6,6 +6,7 @@
 #include "graph/layout/link_rows.h"
 #include "graph/shard/graph_state_machine.h"
 #include "graph/testing/graph_fixture.h"
+#include "rpc/endpoint.h"
 
 namespace hivegraph::graph::legacy {
 namespace {
@@ -168,6 +169,19 @@ TEST_F(GraphCommandsTest, BuildsTheIndexAtTheEdgeThatFillsTheList) {
   EXPECT_EQ(count_index_rows(), 0);
   apply_command(format_write({.is_add = 1, .version = 10}, {5, 6}));
   EXPECT_EQ(count_index_rows(), 5);
+}
+
+TEST_F(GraphCommandsTest, LargestEntryFitsInAMessageIfEachOfItsEdgesBuildsAnIndex) {
+  constexpr size_t max_edge_count = 256 * kibibyte / sizeof(EdgeRecord);
+  apply_command(format_write({.is_add = 1}, {2, 3, 4}));
+  size_t size_bytes = 0;
+  for (const std::string& command :
+       translate_command(format_write({.is_add = 1, .version = 10}, {5}))) {
+    size_bytes += sizeof(uint32_t) + command.size();
+  }
+  ASSERT_EQ(count_index_rows(), small_options.min_indexed_link_count);
+  size_bytes += (GraphOptions().min_indexed_link_count - count_index_rows()) * link_size_bytes;
+  EXPECT_LT(max_edge_count * size_bytes, rpc::max_message_size_bytes - mebibyte);
 }
 
 TEST_F(GraphCommandsTest, TranslationOfRandomCommandsHasTheEffectOfTheirEdges) {

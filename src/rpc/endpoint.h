@@ -14,7 +14,11 @@
 
 namespace hivegraph::rpc {
 
-inline constexpr size_t max_message_size_bytes = 16 * mebibyte;
+// Only a log entry from legacy/ exceeds the first size: it has up to 11,000 edges, and each can
+// build an index from 4 KiB of links. Such a message does not count against the limit of a send
+// queue.
+inline constexpr size_t max_ordinary_message_size_bytes = 16 * mebibyte;
+inline constexpr size_t max_message_size_bytes = 48 * mebibyte;
 
 // A reactor of any node, the local one included.
 struct Address {

@@ -38,4 +38,16 @@ void FrameWriter::close_frame(const SenderStamp& stamp, LinkTimestamps timestamp
   store_value(frame, compute_checksum(buffer_.view().substr(offset)));
 }
 
+size_t FrameWriter::measure_ordinary_frames() const {
+  size_t size_bytes = 0;
+  for (ByteReader frames(buffer_.view()); !frames.empty();) {
+    const size_t body_size_bytes =
+        frames.read_bytes(frames.read_value<FrameHeader>().body_size_bytes).size();
+    if (body_size_bytes <= max_ordinary_message_size_bytes) {
+      size_bytes += sizeof(FrameHeader) + body_size_bytes;
+    }
+  }
+  return size_bytes;
+}
+
 }  // namespace hivegraph::rpc

@@ -101,6 +101,8 @@ class FrameWriter {
 
   // No frame may be open. The caller may take the content.
   ByteBuffer& get_frames() { return buffer_; }
+  // Returns the size of the frames within `max_ordinary_message_size_bytes`. None may be open.
+  size_t measure_ordinary_frames() const;
 
  private:
   ByteBuffer buffer_;

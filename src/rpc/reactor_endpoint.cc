@@ -171,14 +171,15 @@ char* ReactorEndpoint::allocate_payload(Address destination, MessageType type, M
 bool ReactorEndpoint::open_frame(Peer& peer, FrameWriter& writer) {
   if (peer.state.is_down) request_reconnect(peer);
   if (peer.state.is_down || peer.has_overflowed) return false;
-  if (writer.get_size() > local_.get_options().max_send_queue_size_bytes) {
+  if (writer.has_open_frame()) writer.close_frame(local_.create_stamp(reactor_));
+  if (const size_t limit_bytes = local_.get_options().max_send_queue_size_bytes;
+      writer.get_size() > limit_bytes && writer.measure_ordinary_frames() > limit_bytes) {
     peer.has_overflowed = true;
     manager_.post_task(&PeerManager::reset_peer, peer.state.node,
                        absl::UnavailableError(fmt::format("the send queue overflowed at {} bytes",
                                                           writer.get_size())));
     return false;
   }
-  if (writer.has_open_frame()) writer.close_frame(local_.create_stamp(reactor_));
   writer.open_frame();
   schedule_peer_flush(peer);
   return true;

@@ -314,6 +314,16 @@ TEST_P(TransportTest, SendQueueOverflowResetsSession) {
   expect_events_on_both_nodes({PeerEvent::Down, PeerEvent::Up});
 }
 
+TEST_P(TransportTest, MessagesAboveTheOrdinarySizeDoNotOverflowTheSendQueue) {
+  watch_second_node();
+  for (const size_t size_bytes : {max_ordinary_message_size_bytes + 1, kibibyte}) {
+    first.get_endpoint().send_message({second.id}, member_type, std::string(size_bytes, 'x'));
+  }
+  simulation.run_for(500ms);
+  expect_events_on_both_nodes({});
+  EXPECT_EQ(second.messages.size(), 2);
+}
+
 TEST_P(TransportTest, StalledLogShowsAsDownUntilItProgresses) {
   watch_second_node();
   second.log.end_position = 1;

@@ -155,8 +155,9 @@ class Server {
     node.store.slice_store.max_open_slice_count =
         get_descriptor_budget().max_open_table_count / options_.reactor_count;
     node.store.raft_log_size_bytes = budget_.raft_log_bytes;
-    // Exceeding it resets the connection, so it must hold the largest message.
-    node.max_send_queue_size_bytes = std::max(budget_.transport_bytes, rpc::max_message_size_bytes);
+    // Exceeding it resets the connection, so it must hold the largest ordinary message.
+    node.max_send_queue_size_bytes =
+        std::max(budget_.transport_bytes, rpc::max_ordinary_message_size_bytes);
     // A restart holds the log since the last checkpoint in memory.
     node.store.checkpoint_log_size_bytes =
         std::min({node.store.checkpoint_log_size_bytes, budget_.store_bytes / 3,
