@@ -22,29 +22,39 @@ size_t get_entry_size(const raft::Entry& entry) {
 // Fills a new log. Every batch has the same end position.
 class LogWriter {
  public:
-  LogWriter(storage::SegmentDirectory segments, uint32_t first_segment_number,
+  LogWriter(absl::btree_map<ShardId, kv::StoredReplica>& replicas,
+            storage::SegmentDirectory segments, uint32_t first_segment_number,
             storage::LogPosition end_position)
-      : segments_(std::move(segments)),
+      : replicas_(replicas),
+        segments_(std::move(segments)),
         header_{.end_position = end_position, .first_segment_number = first_segment_number},
         location_{first_segment_number} {}
 
-  // Leaves `record` without entries, and committed up to its base.
-  absl::Status move_entries(kv::ReplicaRecord& record) {
+  // Leaves the replica of `shard`, if there is one, without entries and committed up to its base.
+  //
+  // An offline replay applies each prefix of the log. So the entries of a right shard follow the
+  // split that creates it, and precede the merge that absorbs it.
+  absl::Status move_entries(ShardId shard) {  // NOLINT(misc-no-recursion)
+    const auto stored = replicas_.find(shard);
+    if (stored == replicas_.end()) return absl::OkStatus();
+    kv::ReplicaRecord& record = stored->second.record;
     std::vector<raft::Entry> entries = std::exchange(record.raft.entries, {});
     const raft::Index commit_index =
         std::exchange(record.raft.commit_index, record.raft.base.index);
     uint64_t log_sequence = record.log_sequence;
     for (auto entry = entries.begin(); entry != entries.end();) {
       kv::LogRecord write{record.name, ++log_sequence, record.raft.hard_state};
-      for (size_t size_bytes = 0; size_bytes < max_write_size_bytes && entry != entries.end();) {
+      std::optional<RangeChange> change;
+      for (size_t size_bytes = 0;
+           size_bytes < max_write_size_bytes && entry != entries.end() && !change;) {
         size_bytes += get_entry_size(*entry);
+        change = find_range_change(*entry);
         write.entries.push_back(std::move(*entry++));
       }
       write.commit_index = std::min(commit_index, write.entries.back().position.index);
-      ByteBuffer bytes;
-      kv::append_log_record(bytes, write);
-      batch_.append_string(bytes.view());
-      if (batch_.size() >= max_batch_size_bytes) RETURN_IF_ERROR(write_batch());
+      if (change && change->is_merge) RETURN_IF_ERROR(move_entries(change->right_shard));
+      RETURN_IF_ERROR(append_write(write));
+      if (change && !change->is_merge) RETURN_IF_ERROR(move_entries(change->right_shard));
     }
     return absl::OkStatus();
   }
@@ -55,6 +65,13 @@ class LogWriter {
   }
 
  private:
+  absl::Status append_write(const kv::LogRecord& write) {
+    ByteBuffer bytes;
+    kv::append_log_record(bytes, write);
+    batch_.append_string(bytes.view());
+    return batch_.size() >= max_batch_size_bytes ? write_batch() : absl::OkStatus();
+  }
+
   absl::Status write_batch() {
     // Position zero stands for a log without records.
     if (!batch_.empty()) header_.end_position = std::max<uint64_t>(header_.end_position, 1);
@@ -85,6 +102,7 @@ class LogWriter {
     return segments_.create_segment(location_.segment_number);
   }
 
+  absl::btree_map<ShardId, kv::StoredReplica>& replicas_;
   const storage::SegmentDirectory segments_;
   storage::FrameHeader header_;
   storage::FrameLocation location_;
@@ -92,6 +110,23 @@ class LogWriter {
   ByteBuffer batch_;
   storage::AlignedBytes frame_ = storage::AlignedBytes(storage::max_frame_size_bytes);
 };
+
+// For replicas that have dropped entries. The earlier release can replay those without the damaged
+// keys, so it must do that if no other replica has them.
+absl::Status validate_other_replicas(std::span<const OldReplica> replicas) {
+  for (const OldReplica& replica : replicas) {
+    const kv::ReplicaRecord& record = replica.stored->record;
+    if (record.state && record.raft.hard_state.is_damaged &&
+        record.state->descriptor.configuration.members.size() == 1) {
+      return absl::FailedPreconditionError(
+          fmt::format("the only replica of shard {} has logged writes that need damaged keys. "
+                      "Start the earlier "
+                      "release, run `shard recover`, and stop it before the upgrade",
+                      record.name.shard));
+    }
+  }
+  return absl::OkStatus();
+}
 
 absl::StatusOr<ChangeSet> read_tombstone_changes(FileSystem& file_system,
                                                  const Checkpoint& checkpoint) {
@@ -142,8 +177,8 @@ void LogConverter::measure_entries(ShardId shard, const std::vector<raft::Entry>
   size_t& size_bytes = entry_sizes_bytes_[shard];
   for (const raft::Entry& entry : entries) {
     size_bytes += get_entry_size(entry);
-    if (const std::optional<ShardId> other = find_related_shard(entry)) {
-      related_shards_.insert({{shard, *other}, {*other, shard}});
+    if (const std::optional<RangeChange> change = find_range_change(entry)) {
+      related_shards_.insert({{shard, change->right_shard}, {change->right_shard, shard}});
     }
   }
 }
@@ -199,8 +234,9 @@ absl::StatusOr<bool> LogConverter::translate_groups(std::span<const ShardGroup> 
     ScratchRows rows(context.directory, context.engine, obsolete_changes, cache_bytes);
     ASSIGN_OR_RETURN(const bool is_whole, translate_logs(replicas[index], rows, context.directory,
                                                          context.graph_options));
-    if (!is_whole) are_logs_whole = false;
-    return absl::OkStatus();
+    if (is_whole) return absl::OkStatus();
+    are_logs_whole = false;
+    return mode_ == ReadMode::Strict ? validate_other_replicas(replicas[index]) : absl::OkStatus();
   }));
   return are_logs_whole.load();
 }
@@ -216,7 +252,8 @@ absl::StatusOr<bool> LogConverter::write_log(const LogConversionContext& context
   ASSIGN_OR_RETURN(auto output,
                    storage::SegmentDirectory::open_directory(context.file_system, options));
   if (segments_) RETURN_IF_ERROR(output.recycle_segment(1, first_segment_number));
-  LogWriter writer(std::move(output), first_segment_number, end_position_);
+  LogWriter writer(checkpoint_.state.replicas, std::move(output), first_segment_number,
+                   end_position_);
 
   ASSIGN_OR_RETURN(const ChangeSet obsolete_changes,
                    read_tombstone_changes(context.file_system, checkpoint_));
@@ -230,11 +267,13 @@ absl::StatusOr<bool> LogConverter::write_log(const LogConversionContext& context
     ASSIGN_OR_RETURN(const bool is_whole, translate_groups(batch, context, obsolete_changes));
     are_logs_whole &= is_whole;
     for (const ShardGroup& group : batch) {
+      // The replicas with a state go first, because their splits create the others.
       for (const ShardId shard : group.shards) {
         const auto stored = checkpoint_.state.replicas.find(shard);
-        if (stored == checkpoint_.state.replicas.end()) continue;
-        RETURN_IF_ERROR(writer.move_entries(stored->second.record));
+        if (stored == checkpoint_.state.replicas.end() || !stored->second.record.state) continue;
+        RETURN_IF_ERROR(writer.move_entries(shard));
       }
+      for (const ShardId shard : group.shards) RETURN_IF_ERROR(writer.move_entries(shard));
     }
     log_info("translated the logs of {} of {} groups of shards", &batch.back() - groups.data() + 1,
              groups.size());

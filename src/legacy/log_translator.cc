@@ -303,11 +303,11 @@ class LogTranslator {
 
 }  // namespace
 
-std::optional<ShardId> find_related_shard(const raft::Entry& entry) {
+std::optional<RangeChange> find_range_change(const raft::Entry& entry) {
   const std::optional<ControlCommand> command = parse_control(entry);
   if (command &&
       (command->kind == ControlKind::Split || command->kind == ControlKind::CommitMerge)) {
-    return command->right_shard;
+    return RangeChange{command->right_shard, command->kind == ControlKind::CommitMerge};
   }
   return std::nullopt;
 }

@@ -21,8 +21,13 @@ struct OldReplica {
   graph::PropertyTypes property_types;
 };
 
-// Returns the other shard that `entry` splits off or absorbs, if it does.
-std::optional<ShardId> find_related_shard(const raft::Entry& entry);
+struct RangeChange {
+  ShardId right_shard{};
+  bool is_merge = false;  // Or else a split.
+};
+
+// Returns nullopt unless `entry` splits off or absorbs a shard.
+std::optional<RangeChange> find_range_change(const raft::Entry& entry);
 
 // Translates the entries and the states of `replicas`, which must include the related shards.
 // `rows` must be new. An entry that the checkpoint has partly applied is finished, and leaves the

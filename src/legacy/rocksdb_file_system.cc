@@ -43,8 +43,9 @@ class MemoryFile final : public rocksdb::FSSequentialFile {
 
 class TableFile final : public rocksdb::FSRandomAccessFile {
  public:
-  TableFile(std::string path, std::unique_ptr<File> file, ReadMonitor& monitor)
-      : path_(std::move(path)), file_(std::move(file)), monitor_(monitor) {}
+  TableFile(std::string path, std::unique_ptr<File> file, ReadMonitor& monitor,
+            const ReadFilter& filter)
+      : path_(std::move(path)), file_(std::move(file)), monitor_(monitor), filter_(filter) {}
 
   IOStatus Read(uint64_t offset, size_t size_bytes, const IOOptions& /*options*/,
                 rocksdb::Slice* result, char* buffer, IODebugContext* /*context*/) const override {
@@ -59,24 +60,28 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
         bytes.ok() ? monitor_.compare_chunks(path_, start, *bytes) : bytes.status();
     if (!status.ok()) return report_error(status, monitor_);
     *result = {buffer, bytes->copy(buffer, size_bytes, std::min(padding_bytes, bytes->size()))};
+    filter_(name_, offset, {buffer, result->size()});
     return IOStatus::OK();
   }
 
  private:
   const std::string path_;
+  const std::string name_ = path_.substr(path_.rfind('/') + 1);
   const std::unique_ptr<File> file_;
   ReadMonitor& monitor_;
+  const ReadFilter& filter_;
 };
 
 class ReadOnlyFileSystem final : public rocksdb::FileSystemWrapper {
  public:
   ReadOnlyFileSystem(hivegraph::FileSystem& file_system, std::string directory,
-                     std::string manifest_content, ReadMonitor& monitor)
+                     std::string manifest_content, ReadMonitor& monitor, ReadFilter filter)
       : FileSystemWrapper(Default()),
         file_system_(file_system),
         directory_(std::move(directory)),
         manifest_content_(std::move(manifest_content)),
-        monitor_(monitor) {}
+        monitor_(monitor),
+        filter_(std::move(filter)) {}
 
   const char* Name() const override { return "hivegraph.read_only"; }
 
@@ -85,7 +90,7 @@ class ReadOnlyFileSystem final : public rocksdb::FileSystemWrapper {
                                IODebugContext* /*context*/) override {
     auto file = open_table(path);
     if (!file.ok()) return report_error(file.status(), monitor_);
-    *result = std::make_unique<TableFile>(get_real_path(path), *std::move(file), monitor_);
+    *result = std::make_unique<TableFile>(get_real_path(path), *std::move(file), monitor_, filter_);
     return IOStatus::OK();
   }
 
@@ -133,6 +138,7 @@ class ReadOnlyFileSystem final : public rocksdb::FileSystemWrapper {
   const std::string directory_;
   const std::string manifest_content_;
   ReadMonitor& monitor_;
+  const ReadFilter filter_;
 };
 
 }  // namespace
@@ -167,9 +173,10 @@ absl::Status ReadMonitor::get_status() const {
 std::unique_ptr<rocksdb::Env> create_read_only_environment(FileSystem& file_system,
                                                            std::string directory,
                                                            std::string manifest_content,
-                                                           ReadMonitor& monitor) {
+                                                           ReadMonitor& monitor,
+                                                           ReadFilter filter) {
   return rocksdb::NewCompositeEnv(std::make_shared<ReadOnlyFileSystem>(
-      file_system, std::move(directory), std::move(manifest_content), monitor));
+      file_system, std::move(directory), std::move(manifest_content), monitor, std::move(filter)));
 }
 
 }  // namespace hivegraph::legacy

@@ -2,9 +2,11 @@
 
 #include <rocksdb/env.h>
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <mutex>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -36,11 +38,15 @@ class ReadMonitor {
   std::map<std::string, std::vector<uint64_t>> chunk_hashes_;  // By path. Zero until it is read.
 };
 
+// Can change the bytes that were read at `offset` of a table, before RocksDB gets them.
+using ReadFilter =
+    std::function<void(const std::string& table_name, uint64_t offset, std::span<char> bytes)>;
+
 // In `virtual_directory`, the result has the tables of `directory` and a manifest with the given
 // content. `file_system` and `monitor` must outlive it. A missing table is no error for `monitor`.
 std::unique_ptr<rocksdb::Env> create_read_only_environment(FileSystem& file_system,
                                                            std::string directory,
                                                            std::string manifest_content,
-                                                           ReadMonitor& monitor);
+                                                           ReadMonitor& monitor, ReadFilter filter);
 
 }  // namespace hivegraph::legacy

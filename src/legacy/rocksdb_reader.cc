@@ -1,8 +1,7 @@
 // The merging iterator of RocksDB 7.8.3 can drop the rest of a sorted run after a failed read, and
-// still report success. So every table is verified first, and no scan reaches a damaged block.
+// still report success. So every table is verified first, and its damaged blocks read as empty.
 #include <rocksdb/db.h>
 #include <rocksdb/merge_operator.h>
-#include <rocksdb/sst_file_reader.h>
 #include <rocksdb/table.h>
 
 #include "base/codec.h"
@@ -10,6 +9,7 @@
 #include "base/logging.h"
 #include "legacy/engine_reader.h"
 #include "legacy/patch.h"
+#include "legacy/rocksdb_damage.h"
 #include "legacy/rocksdb_file_system.h"
 #include "legacy/rocksdb_manifest.h"
 
@@ -23,32 +23,16 @@ constexpr int max_open_table_count = 256;
 // A scan has one buffer of this size for each sorted run.
 constexpr size_t scan_readahead_bytes = 128 * kibibyte;
 
-// The file DAMAGED_RANGES.
-struct DamageRecord {
-  struct Finding {
-    std::string table_name;
-  };
-
-  std::vector<Finding> findings;
-  std::vector<KeyRange> ranges;
-};
-
 class PatchOperator final : public rocksdb::MergeOperator {
  public:
-  explicit PatchOperator(bool ignores_values) : ignores_values_(ignores_values) {}
-
   const char* Name() const override { return "hivegraph.patch"; }
 
   bool FullMergeV2(const MergeOperationInput& input, MergeOperationOutput* output) const override {
     output->new_value = input.existing_value ? input.existing_value->ToStringView() : "";
-    return ignores_values_ ||
-           std::ranges::all_of(input.operand_list, [&](const rocksdb::Slice& patch) {
-             return apply_patch(patch.ToStringView(), output->new_value);
-           });
+    return std::ranges::all_of(input.operand_list, [&](const rocksdb::Slice& patch) {
+      return apply_patch(patch.ToStringView(), output->new_value);
+    });
   }
-
- private:
-  const bool ignores_values_;
 };
 
 class SilentLogger final : public rocksdb::Logger {
@@ -67,7 +51,7 @@ rocksdb::Options make_options(rocksdb::Env& environment) {
   options.num_levels = level_count;
   options.max_open_files = max_open_table_count;
   options.max_file_opening_threads = 1;
-  options.merge_operator = std::make_shared<PatchOperator>(/*ignores_values=*/false);
+  options.merge_operator = std::make_shared<PatchOperator>();
   rocksdb::BlockBasedTableOptions table_options;
   table_options.no_block_cache = true;
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table_options));
@@ -129,18 +113,31 @@ class RocksDbReader final : public EngineReader {
 
   absl::StatusOr<std::vector<KeyRange>> find_damage(const ThreadPool& threads) override {
     const std::vector<Table>& tables = database_->tables;
-    std::vector<std::optional<KeyRange>> ranges(tables.size());
+    std::vector<TableDamage> damages(tables.size());
     RETURN_IF_ERROR(threads.run_jobs(tables.size(), [&](size_t index) {
+      const auto inspect = [&] {
+        return inspect_table(file_system_, directory_, tables[index].relative_filename,
+                             get_table_range(tables[index]), damage_, monitor_);
+      };
+      damages[index] = inspect();
       // One wrong read proves no damage, and the monitor notices if the second differs.
-      if (find_damaged_range(tables[index])) ranges[index] = find_damaged_range(tables[index]);
+      if (!damages[index].new_ranges.empty()) damages[index] = inspect();
       return monitor_.get_status();
     }));
     for (size_t index = 0; index < tables.size(); ++index) {
-      if (const std::optional<KeyRange>& range = ranges[index]) {
-        log_error("{}/{} is damaged or missing", directory_, tables[index].relative_filename);
-        damaged_tables_.push_back(tables[index]);
-        damage_.ranges.push_back(*range);
+      const Table& table = tables[index];
+      TableDamage& damage = damages[index];
+      if (!damage.new_ranges.empty()) {
+        log_error("{}/{} is damaged or missing", directory_, table.relative_filename);
       }
+      std::ranges::copy(damage.new_ranges, std::back_inserter(damage_.ranges));
+      if (damage.is_unreadable) append_table_deletion(manifest_, table.level, table.file_number);
+      if (damage.is_unreadable || !damage.empty_blocks.empty()) {
+        damaged_tables_[table.relative_filename] = std::move(damage);
+      }
+    }
+    if (!damaged_tables_.empty()) {
+      ASSIGN_OR_RETURN(database_, open_database(manifest_));
     }
     return damage_.ranges;
   }
@@ -149,12 +146,11 @@ class RocksDbReader final : public EngineReader {
     if (std::ranges::any_of(damage_.ranges, std::bind_front(&KeyRange::overlaps, &range))) {
       return absl::DataLossError(fmt::format("a table in {} is damaged", directory_));
     }
-    ASSIGN_OR_RETURN(const auto database, open_database_for(range));
     const rocksdb::Slice end(range.end);
     rocksdb::ReadOptions options;
     options.iterate_upper_bound = &end;
     options.readahead_size = scan_readahead_bytes;
-    const std::unique_ptr<rocksdb::Iterator> row(database->handle->NewIterator(options));
+    const std::unique_ptr<rocksdb::Iterator> row(database_->handle->NewIterator(options));
     for (row->Seek(range.start); row->Valid(); row->Next()) {
       RETURN_IF_ERROR(visit(row->key().ToStringView(), row->value().ToStringView()));
     }
@@ -206,8 +202,12 @@ class RocksDbReader final : public EngineReader {
   }
 
   absl::StatusOr<std::shared_ptr<const Database>> open_database(std::string manifest) const {
-    auto database = std::make_shared<Database>(
-        create_read_only_environment(file_system_, directory_, std::move(manifest), monitor_));
+    const auto filter = [this](const std::string& name, uint64_t offset, std::span<char> bytes) {
+      const auto damage = damaged_tables_.find(name);
+      if (damage != damaged_tables_.end()) damage->second.clear_lost_blocks(offset, bytes);
+    };
+    auto database = std::make_shared<Database>(create_read_only_environment(
+        file_system_, directory_, std::move(manifest), monitor_, filter));
     rocksdb::DB* handle = nullptr;
     const rocksdb::Status status = rocksdb::DB::OpenForReadOnly(
         make_options(*database->environment), virtual_directory, &handle);
@@ -217,45 +217,12 @@ class RocksDbReader final : public EngineReader {
     return database;
   }
 
-  // A seek also reads the first block of later tables, so this omits the damaged ones that `range`
-  // does not need.
-  absl::StatusOr<std::shared_ptr<const Database>> open_database_for(const KeyRange& range) const {
-    if (damaged_tables_.empty()) return database_;
-    std::string manifest = manifest_;
-    for (const Table& table : damaged_tables_) {
-      if (get_table_range(table).overlaps(range)) continue;
-      append_table_deletion(manifest, table.level, table.file_number);
-    }
-    return open_database(std::move(manifest));
-  }
-
-  // Returns the keys from the last readable one in each direction, whose other versions can be in a
-  // damaged block.
-  std::optional<KeyRange> find_damaged_range(const Table& table) const {
-    rocksdb::Options options = make_options(*database_->environment);
-    options.merge_operator = std::make_shared<PatchOperator>(/*ignores_values=*/true);
-    rocksdb::SstFileReader reader(options);
-    KeyRange range = get_table_range(table);
-    if (!reader.Open(fmt::format("{}/{}", virtual_directory, table.relative_filename)).ok()) {
-      return range;
-    }
-    rocksdb::ReadOptions read_options;
-    read_options.readahead_size = mebibyte;
-    if (reader.VerifyChecksum(read_options).ok()) return std::nullopt;
-    const std::unique_ptr<rocksdb::Iterator> row(reader.NewIterator(rocksdb::ReadOptions()));
-    for (row->SeekToFirst(); row->Valid(); row->Next()) range.start = row->key().ToStringView();
-    // The damage is then in the metadata, such as the deleted ranges.
-    if (row->status().ok()) return get_table_range(table);
-    for (row->SeekToLast(); row->Valid(); row->Prev()) range.end = row->key().ToString() + '\0';
-    return range.start < range.end ? range : get_table_range(table);
-  }
-
   FileSystem& file_system_;
   const std::string directory_;
   std::vector<std::string> file_names_;  // Sorted.
   std::string manifest_;
   DamageRecord damage_;
-  std::vector<Table> damaged_tables_;
+  std::map<std::string, TableDamage> damaged_tables_;  // By name.
   mutable ReadMonitor monitor_;
   std::shared_ptr<const Database> database_;
 };

@@ -133,7 +133,8 @@ class StoreUpgrade {
     ASSIGN_OR_RETURN(const std::vector<std::string> names, list_names(store_path_));
     ASSIGN_OR_RETURN(const auto staged_names, list_names(get_path("conversion")));
     const bool keeps_old_files = contains(names, "unconverted");
-    for (const std::string name : {"engine", "changes", "log"}) {
+    // An earlier `shard recover` has left untranslated entries in the pool.
+    for (const std::string name : {"engine", "changes", "pooled-entries", "log"}) {
       if (!contains(names, name) || (name == "log" && !contains(staged_names, name))) continue;
       RETURN_IF_ERROR(keeps_old_files ? file_system_.rename_path(get_path(name),
                                                                  get_path("unconverted/" + name))

@@ -2,6 +2,7 @@
 #include "legacy/upgrade.h"
 
 #include <gmock/gmock.h>
+#include <xxhash.h>
 
 #include <filesystem>
 
@@ -9,6 +10,9 @@
 #include "cluster/progress_files.h"
 #include "cluster/record_file.h"
 #include "kv/replica/entry_format.h"
+#include "kv/replica/log_record_format.h"
+#include "legacy/log_translator.h"
+#include "legacy/rocksdb_damage.h"
 #include "legacy/testing/stored_rows.h"
 #include "runtime/system_runtime.h"
 #include "simulated_runtime/simulation.h"
@@ -86,6 +90,21 @@ class OldStore {
     }
     runtime.crash({.loses_unsynced_writes = false});
     return contents;
+  }
+
+  // Also expects all other keys of the old engine to be readable.
+  std::vector<KeyRange> find_engine_damage() {
+    simulation::SimulatedRuntime runtime(machine_);
+    const auto engine = open_engine_reader(disk, store_path).value();
+    const std::vector<KeyRange> damaged_ranges = engine->find_damage({runtime, 1}).value();
+    std::vector<KeyRange> intact_ranges = {{"", "z"}};
+    for (const KeyRange& range : damaged_ranges) storage::subtract_range(intact_ranges, range);
+    for (const KeyRange& range : intact_ranges) {
+      EXPECT_EQ(engine->scan_values(range, [](auto, auto) { return absl::OkStatus(); }),
+                absl::OkStatus());
+    }
+    runtime.crash({.loses_unsynced_writes = false});
+    return damaged_ranges;
   }
 
   Contents upgrade_and_read() {
@@ -193,6 +212,31 @@ TEST(UpgradeTest, NodesWithDifferentCheckpointsAndTailsTranslateEachEntryAlike) 
   EXPECT_GT(std::ranges::count_if(last_indexes, differs), 5);
   EXPECT_GT(control_kinds.count(kv::ControlKind::Split), 10);
   EXPECT_GT(control_kinds.count(kv::ControlKind::CommitMerge), 3);
+}
+
+// An offline replay applies each prefix of the log.
+TEST(UpgradeTest, EntriesOfARightShardFollowItsSplitAndPrecedeItsMerge) {
+  OldStore store(1);
+  ASSERT_EQ(store.upgrade_store(), absl::OkStatus());
+  std::set<ShardId> written_shards;
+  std::set<ShardId> absorbed_shards;
+  const auto check_write = [&](const kv::LogRecord& write) {
+    EXPECT_FALSE(absorbed_shards.contains(write.name.shard));
+    written_shards.insert(write.name.shard);
+    for (const raft::Entry& entry : write.entries) {
+      const std::optional<RangeChange> change = find_range_change(entry);
+      if (!change) continue;
+      EXPECT_EQ(written_shards.contains(change->right_shard), change->is_merge);
+      if (change->is_merge) absorbed_shards.insert(change->right_shard);
+    }
+    return absl::OkStatus();
+  };
+  const auto segments =
+      storage::SegmentDirectory::open_directory(store.disk, {store_path + "/log"});
+  ASSERT_TRUE(storage::recover_log(segments.value(), [&](std::string_view record) {
+                return kv::visit_log_records(record, check_write);
+              }).ok());
+  EXPECT_FALSE(absorbed_shards.empty());
 }
 
 TEST(UpgradeTest, ResultIsEqualIfEachShardNeedsAPassOfItsOwn) {
@@ -320,6 +364,33 @@ TEST(UpgradeTest, DamagedOrMissingTableCostsOnlyItsKeys) {
   EXPECT_GT(damaged_count, 10);
 }
 
+const std::string large_table_name = "000013.sst";  // Of node 2.
+
+std::vector<KeyRange> find_damage_at(std::initializer_list<size_t> offsets,
+                                     const DamageRecord& record = {}) {
+  OldStore store(2);
+  for (const size_t offset : offsets) store.get_content("engine/" + large_table_name)[offset] ^= 1;
+  const std::string payload = encode(record);
+  store.write_file(store_path + "/engine/DAMAGED_RANGES",
+                   std::string(view_bytes(XXH3_64bits(payload.data(), payload.size()))) + payload);
+  return store.find_engine_damage();
+}
+
+TEST(UpgradeTest, TwoDamagedBlocksDoNotCostTheKeysBetweenThem) {
+  const std::vector<KeyRange> ranges = find_damage_at({0, 90'000});
+  EXPECT_EQ(ranges, (std::vector{find_damage_at({0}).at(0), find_damage_at({90'000}).at(0)}));
+  EXPECT_LT(ranges.front().end, ranges.back().start);
+}
+
+TEST(UpgradeTest, RecordedDamageCostsNoKeyThatTheOldEngineHasReplaced) {
+  const DamageRecord lost_block{{{large_table_name, /*is_unreadable=*/false, {0}}}};
+  EXPECT_THAT(find_damage_at({0}, lost_block), IsEmpty());
+  EXPECT_EQ(find_damage_at({0, 90'000}, lost_block), find_damage_at({90'000}));
+  EXPECT_THAT(find_damage_at({0}, {{{large_table_name, /*is_unreadable=*/true}}}), IsEmpty());
+  const std::vector<KeyRange> unreplaced_ranges = {{"g", "h"}};
+  EXPECT_EQ(find_damage_at({0}, {lost_block.findings, unreplaced_ranges}), unreplaced_ranges);
+}
+
 TEST(UpgradeTest, DamagedPageCostsOnlyItsShards) {
   size_t damaged_count = 0;
   for (size_t offset = 0; offset < OldStore(0).get_content("engine/pages").size();
@@ -379,6 +450,14 @@ TEST(UpgradeTest, OneFailedOrWrongReadNeverOmitsAValue) {
       }
     }
   }
+}
+
+TEST(UpgradeTest, RemovesTheUntranslatedEntriesThatARecoveryHasPooled) {
+  OldStore store(1);
+  ASSERT_TRUE(store.disk.create_directories(store_path + "/pooled-entries").ok());
+  store.write_file(store_path + "/pooled-entries/1", "entries of store version 6");
+  ASSERT_EQ(store.upgrade_store(), absl::OkStatus());
+  EXPECT_FALSE(store.has_file("pooled-entries"));
 }
 
 TEST(UpgradeTest, ReadsDamagedChangeFileFromItsCopy) {

@@ -8,9 +8,9 @@ from collections.abc import Callable
 from pathlib import Path
 
 import pytest
-from harness import Cluster, wait_until
+from harness import Cluster, run_program, wait_until
 from killed_cluster_fixture import KILLED_CLUSTER_DIRECTORY
-from release_fixture import is_hub_split
+from release_fixture import FIXTURE_DIRECTORY, is_hub_split
 from resharded_cluster_fixture import RESHARDED_CLUSTER_DIRECTORY
 from store_files import overwrite_bytes
 from test_compatibility import read_contents
@@ -84,6 +84,22 @@ def test_rebuilds_replicas_whose_old_tables_are_damaged(start_cluster: StartClus
     assert "some of its keys are damaged" in node.read_log()
     assert (store_directory / "unconverted/engine" / table_path.name).read_bytes() == content
     assert not list(node.data_directory.glob("retired-*"))
+
+
+def test_keeps_the_only_log_that_needs_damaged_keys(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(1, start=False)
+    shutil.unpack_archive(FIXTURE_DIRECTORY / "store-version-6.tar.xz", cluster.directory)
+    store_directory = cluster.nodes[0].data_directory / "store"
+    for path in store_directory.glob("engine/*.sst"):
+        if b"g" in path.read_bytes()[3:5]:
+            overwrite_bytes(path, 0)
+    paths = [store_directory / "identity", *store_directory.glob("log/*.segment")]
+    contents = [path.read_bytes() for path in paths]
+
+    result = run_program(*cluster.nodes[0].build_command(), check=False, timeout_seconds=60)
+    assert result.returncode == 1
+    assert "has logged writes that need damaged keys" in result.stderr
+    assert [path.read_bytes() for path in paths] == contents
 
 
 def test_recovers_shards_from_old_stores_that_are_unusable(start_cluster: StartCluster) -> None:
