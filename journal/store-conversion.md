@@ -41,6 +41,22 @@ and merges. It killed the nodes up to 0.5 s apart, converted them in place, and 
 Ten runs passed: four as described, two killed during a bulk load, two stopped cleanly, and two with overwritten bytes in the old files, of
 which one hit live data. Five entries that a checkpoint had divided were finished. No process exceeded 122 MiB.
 
+## Finds of an independent test
+
+Each was shown on real processes, with 36f6e7a or the fixed program as the control.
+
+| Case | Before | Now |
+|---|---|---|
+| One bulk add takes 5,000 lists of a shard to 256 links, and a follower lacks it | Its translation of 18 MB holds every link of those lists, and crashed each leader that sent it. | A message can have 48 MiB. With 10,000 lists, the three nodes peaked at 374, 259 and 76 MiB. |
+| A table has damage that the old engine had recorded, and whose keys a recovery had replaced | The shard was damaged again: 1,687 of 2,000 lists were unavailable, against 4. | Recorded blocks and tables read as empty, as they did. New damage costs each block, not all keys between two. |
+| The only replica has undetected damage when it stops | The recovery after the conversion lacked 1,445 acknowledged adds to intact lists, against none. | The conversion refuses, and the earlier release recovers them. |
+| An interrupted `shard recover` has pooled entries | The next recovery applied them untranslated, and crashed. | The conversion removes the pool. |
+| A log with merges is replayed in steps | A merge preceded its right shard's entries, so the replay read the whole log: 214 MiB under a limit of 128. | 91 MiB; the old program took 83. |
+
+The index builds cannot be deferred to later entries: a replica that applied the add before the upgrade has the indexes, and does not
+know that another lacks them. Translating the writes beside a damaged key would need guesses of its observations. A wrong guess shifts the
+versions of later intents, and a recovery could take that entry for the intact replicas' one.
+
 ## Mistakes
 
 - I expected a clean stop to need no snapshots. But the nodes that stop later elect leaders, and one checkpoint after that puts their
