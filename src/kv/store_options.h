@@ -28,6 +28,7 @@ struct StoreOptions {
   slices::SliceStoreOptions slice_store;
   // Rewrites and snapshots wait while they would leave less free space than this.
   uint64_t rewrite_reserve_bytes = 64 * mebibyte;
+  size_t max_open_base_count = SIZE_MAX;  // See SliceDirectoryOptions.
 
   // A start replays a longer log offline, which requires the next function.
   size_t max_recovered_log_bytes = SIZE_MAX;

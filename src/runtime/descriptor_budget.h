@@ -15,7 +15,7 @@ struct DescriptorBudget {
   size_t client_socket_bound = limit / 16 * 13;
   size_t peer_socket_bound = limit / 8 * 7;
   // Half of the descriptors that no accepted socket can take.
-  size_t max_open_table_count = limit / 16;
+  size_t max_open_base_count = limit / 16;
 };
 
 DescriptorBudget get_descriptor_budget();

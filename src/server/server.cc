@@ -152,8 +152,7 @@ class Server {
     node.store.run_temporary_runtime = run_temporary_runtime;
     node.store.memory_bytes = budget_.store_bytes;
     node.store.max_memory_bytes = options_.memory_mib * mebibyte;
-    node.store.slice_store.max_open_slice_count =
-        get_descriptor_budget().max_open_table_count / options_.reactor_count;
+    node.store.max_open_base_count = get_descriptor_budget().max_open_base_count;
     node.store.raft_log_size_bytes = budget_.raft_log_bytes;
     // Exceeding it resets the connection, so it must hold the largest ordinary message.
     node.max_send_queue_size_bytes =

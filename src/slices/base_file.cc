@@ -22,8 +22,13 @@ absl::StatusOr<std::shared_ptr<const BaseFile>> BaseFile::open(SliceDirectory& d
                                                                const FileExtent& page_table) {
   if (!page_table.file) return std::make_shared<const BaseFile>(directory, OpenFile{}, "");
   ASSIGN_OR_RETURN(const std::string table_bytes, directory.read_extent(page_table));
-  ASSIGN_OR_RETURN(OpenFile file, directory.open_for_reading(page_table.file));
-  return std::make_shared<const BaseFile>(directory, std::move(file), table_bytes);
+  SliceDirectory::DescriptorReservation reservation = directory.reserve_descriptor();
+  OpenFile file{page_table.file};
+  if (reservation) {
+    ASSIGN_OR_RETURN(file, directory.open_for_reading(page_table.file));
+  }
+  return std::make_shared<const BaseFile>(directory, std::move(file), table_bytes,
+                                          std::move(reservation));
 }
 
 bool BaseFile::is_page_intact(uint32_t page, std::string_view bytes) const {
@@ -48,9 +53,13 @@ absl::Status BaseFile::read_pages(uint32_t first_page, uint32_t end_page,
     }
     return true;
   };
-  return directory_
-      .read_verified(file_, offset, table_.get_offset(end_page) - offset, window, are_pages_intact)
-      .status();
+  const auto read_file = [&](const OpenFile& file) {
+    const size_t size_bytes = table_.get_offset(end_page) - offset;
+    return directory_.read_verified(file, offset, size_bytes, window, are_pages_intact).status();
+  };
+  if (file_.file) return read_file(file_);
+  ASSIGN_OR_RETURN(const OpenFile file, directory_.open_for_reading(file_.stored_file));
+  return read_file(file);
 }
 
 void BaseWriter::add_page(std::string_view bytes, PageEntry entry) {

@@ -18,12 +18,17 @@ class BaseFile {
   static absl::StatusOr<std::shared_ptr<const BaseFile>> open(SliceDirectory& directory,
                                                               const FileExtent& page_table);
 
-  BaseFile(SliceDirectory& directory, OpenFile file, std::string_view table_bytes)
-      : table_(table_bytes), directory_(directory), file_(std::move(file)) {}
+  BaseFile(SliceDirectory& directory, OpenFile file, std::string_view table_bytes,
+           SliceDirectory::DescriptorReservation reservation = nullptr)
+      : table_(table_bytes),
+        directory_(directory),
+        reservation_(std::move(reservation)),
+        file_(std::move(file)) {}
 
   const PageTable& get_table() const { return table_; }
-  bool has_rows() const { return file_.file != nullptr; }
-  int get_descriptor() const { return file_.file->get_descriptor(); }
+  bool has_rows() const { return file_.stored_file != nullptr; }
+  // Returns -1 if only read_pages() can read the file.
+  int get_descriptor() const { return file_.file ? file_.file->get_descriptor() : -1; }
   bool is_page_intact(uint32_t page, std::string_view bytes) const;
 
   // Returns the end of the pages from `first_page` that have at most `size_bytes`, and at least
@@ -39,7 +44,8 @@ class BaseFile {
  private:
   const PageTable table_;
   SliceDirectory& directory_;
-  const OpenFile file_;
+  const SliceDirectory::DescriptorReservation reservation_;
+  const OpenFile file_;  // Without `reservation_`, it has only its `stored_file`.
 };
 
 // Writes one base file. One thread at a time may use it.

@@ -5,6 +5,8 @@
 namespace hivegraph::slices {
 namespace {
 
+// Each choice visits every slice, so choosing one at a time would take quadratic time.
+constexpr size_t shards_per_chosen_slice = 16;
 constexpr uint32_t max_step_page_count = 64;
 // Guarantees about a fifth of the core. A busy reactor has no spare time, but each prefetched page
 // spares it a load that costs several times as much.
@@ -16,6 +18,11 @@ bool should_read_page(const OpenSlice& open, uint32_t page, PrefetchStage stage)
     return open.table.is_tail(page) && !open.index.is_row_count_exact(page);
   }
   return !open.table.is_tail(page);
+}
+
+bool needs_prefetch(const Slice& slice) {
+  return slice.prefetch_stage != PrefetchStage::Done && !slice.is_retired() &&
+         slice.shard->get_role() == ShardRole::Leader && !slice.shard->is_damaged();
 }
 
 PrefetchStage get_next_stage(PrefetchStage stage, RowFamily family) {
@@ -36,35 +43,39 @@ Prefetcher::Prefetcher(StoreCore& core, SliceLoader& loader)
 
 Task<> Prefetcher::run_worker() {
   while (!core_.directory.has_failed()) {
-    const std::shared_ptr<Slice> slice = choose_slice();
-    if (!slice) {
+    const SliceList slices = choose_slices();
+    if (slices.empty()) {
       is_idle_ = true;
       co_await signal_.wait_for_work();
       is_idle_ = false;
-      continue;
     }
-    const PrefetchStage stage = slice->prefetch_stage;
-    co_await (stage == PrefetchStage::Open ? open_slice(slice) : read_pages(slice, stage));
-    // A change of role restarts the prefetch, which must then not skip a stage.
-    if (slice->prefetch_stage == stage && !slice->is_retired() &&
-        slice->shard->get_role() == ShardRole::Leader) {
-      slice->prefetch_stage = get_next_stage(stage, slice->family);
+    for (const std::shared_ptr<Slice>& slice : slices) {
+      if (needs_prefetch(*slice)) co_await run_next_stage(slice);
     }
   }
 }
 
-std::shared_ptr<Slice> Prefetcher::choose_slice() const {
-  std::shared_ptr<Slice> chosen_slice;
+Task<> Prefetcher::run_next_stage(std::shared_ptr<Slice> slice) {
+  const PrefetchStage stage = slice->prefetch_stage;
+  co_await (stage == PrefetchStage::Open ? open_slice(slice) : read_pages(slice, stage));
+  // A change of role restarts the prefetch, which must then not skip a stage.
+  if (slice->prefetch_stage == stage && needs_prefetch(*slice)) {
+    slice->prefetch_stage = get_next_stage(stage, slice->family);
+  }
+}
+
+// Returns the first slices of the earliest stage.
+SliceList Prefetcher::choose_slices() const {
+  SliceList slices;
+  if (!core_.options.prefetches_pages) return slices;
+  const size_t max_count = (core_.shards.size() / shards_per_chosen_slice) + 1;
   PrefetchStage min_stage = PrefetchStage::Done;
-  if (!core_.options.prefetches_pages) return nullptr;
   core_.visit_slices([&](const std::shared_ptr<Slice>& slice) {
-    if (slice->prefetch_stage < min_stage && slice->shard->get_role() == ShardRole::Leader &&
-        !slice->shard->is_damaged()) {
-      min_stage = slice->prefetch_stage;
-      chosen_slice = slice;
-    }
+    if (slice->prefetch_stage > min_stage || !needs_prefetch(*slice)) return;
+    if (std::exchange(min_stage, slice->prefetch_stage) != slice->prefetch_stage) slices.clear();
+    if (slices.size() < max_count) slices.push_back(slice);
   });
-  return chosen_slice;
+  return slices;
 }
 
 Task<> Prefetcher::open_slice(std::shared_ptr<Slice> slice) {

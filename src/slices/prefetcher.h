@@ -17,7 +17,8 @@ class Prefetcher {
 
  private:
   Task<> run_worker();
-  std::shared_ptr<Slice> choose_slice() const;
+  SliceList choose_slices() const;
+  Task<> run_next_stage(std::shared_ptr<Slice> slice);
   Task<> open_slice(std::shared_ptr<Slice> slice);
   Task<> read_pages(std::shared_ptr<Slice> slice, PrefetchStage stage);
 

@@ -368,6 +368,16 @@ absl::StatusOr<std::string> SliceDirectory::read_extent(const FileExtent& extent
   return std::string(bytes);
 }
 
+SliceDirectory::DescriptorReservation SliceDirectory::reserve_descriptor() {
+  const std::lock_guard lock(shared_state_->mutex);
+  if (shared_state_->reserved_descriptor_count == options_.max_open_base_count) return nullptr;
+  ++shared_state_->reserved_descriptor_count;
+  return {shared_state_.get(), [state = shared_state_](void*) {
+            const std::lock_guard release_lock(state->mutex);
+            --state->reserved_descriptor_count;
+          }};
+}
+
 bool SliceDirectory::has_unreferenced_files() const {
   const std::lock_guard lock(shared_state_->mutex);
   return !shared_state_->unreferenced_files.empty();

@@ -26,6 +26,8 @@ struct SliceDirectoryOptions {
       redistribute_reactor_state;
   FileSystem* file_system = nullptr;  // Null selects that of the runtime.
   std::string commit_record_path;     // Optional. See commit_record.h.
+  // Any further bases that are in use are opened for each read.
+  size_t max_open_base_count = SIZE_MAX;
 };
 
 // An open file, which is not deleted before it is closed. Reads are thread-safe.
@@ -75,6 +77,10 @@ class SliceDirectory {
   // Verifies the extent's checksum. Blocks.
   absl::StatusOr<std::string> read_extent(const FileExtent& extent);
 
+  // Permits keeping one base open until it is destroyed. Returns null if max_open_base_count exist.
+  using DescriptorReservation = std::shared_ptr<void>;
+  DescriptorReservation reserve_descriptor();
+
   bool has_unreferenced_files() const;
   // Blocks.
   absl::Status delete_unreferenced_files();
@@ -101,6 +107,7 @@ class SliceDirectory {
     std::mutex mutex;
     std::vector<StoredFile> unreferenced_files;
     uint64_t reserved_bytes = 0;
+    size_t reserved_descriptor_count = 0;
   };
 
   SliceDirectory(Runtime& runtime, SliceDirectoryOptions options);

@@ -290,6 +290,19 @@ TEST_F(SliceStoreTest, CountsListWithMoreSlicesThanMayStayOpen) {
   EXPECT_EQ(count_links(shard, 0).value(), 100'000);
 }
 
+TEST_F(SliceStoreTest, SlicesBeyondDescriptorLimitStayOpen) {
+  node.options.max_slice_bytes = 64 * kibibyte;
+  node.directory_options.max_open_base_count = 2;
+  ASSERT_EQ(node.restart_node(), absl::OkStatus());
+  ShardRows& shard = install_lists(1, 100'000);
+  EXPECT_EQ(read_links(shard, 0, 100'000).value().size(), 100'000);
+  EXPECT_GT(get_store().get_usage().open_slice_count, 15);
+  EXPECT_EQ(get_metrics().closed_slice_count, 0);
+  EXPECT_EQ(node.directory->reserve_descriptor(), nullptr);
+  get_store().remove_shard(first_id);
+  EXPECT_NE(node.directory->reserve_descriptor(), nullptr);
+}
+
 TEST_F(SliceStoreTest, CompletesOperationWhoseValuesFillMostOfCache) {
   ShardRows& shard = get_store().create_shard(first_id, {}, whole_range);
   for (uint64_t index = 0; index < 200; ++index) {

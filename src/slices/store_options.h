@@ -15,8 +15,8 @@ struct SliceStoreOptions {
   size_t min_delta_budget_bytes = 4 * mebibyte;
   // A slice with this many more chunks than its deltas need is saved again in fewer chunks.
   size_t max_extra_chunk_count = 64;
-  // Each open slice holds a file descriptor.
-  size_t max_open_slice_count = 2048;
+  // Memory bounds the open slices too. Tests lower this, so that slices are closed often.
+  size_t max_open_slice_count = SIZE_MAX;
   // Every stored byte is verified about this often, unless a rewrite has read it.
   Duration scrub_interval = 24h;
   // Whether a leader fills free cache memory without waiting for reads.

@@ -38,7 +38,10 @@ slices::SliceDirectoryOptions create_directory_options(std::string path,
     }
     return encode(select_reactor_state(std::move(state), reactor_index, reactor_count));
   };
-  return {std::move(path), options.rewrite_reserve_bytes, redistribute};
+  return {.path = std::move(path),
+          .disk_reserve_bytes = options.rewrite_reserve_bytes,
+          .redistribute_reactor_state = redistribute,
+          .max_open_base_count = options.max_open_base_count};
 }
 
 absl::StatusOr<RecoveredState> decode_manifests(std::span<const slices::Manifest> manifests) {
