@@ -17,6 +17,15 @@ bool is_needed_for_election(raft::MessageKind kind) {
   return kind == PreVote || kind == Vote || kind == ReportRequest;
 }
 
+// No other member can become the leader, and send such a replica a snapshot.
+bool is_only_voter(const Replica& replica) {
+  return std::ranges::all_of(replica.get_descriptor().configuration.members,
+                             [&](const raft::Member& member) {
+                               return member.peer.replica == replica.get_name().replica ||
+                                      member.role == raft::MemberRole::Learner;
+                             });
+}
+
 slices::SliceStoreOptions create_slice_store_options(const NodeResources& resources) {
   // A cache with huge pages can exceed its capacity by three of them.
   constexpr size_t min_huge_page_memory_bytes = 64 * mebibyte;
@@ -63,6 +72,10 @@ ReactorStore::ReactorStore(const NodeResources& resources, Reactor& reactor,
   slice_store_.set_damage_handler([this](ShardId, const absl::Status&) {
     // The shard can have split since the read that found the damage.
     for (Replica* replica : replicas_.list_replicas()) replica->check_rows();
+  });
+  slice_store_.set_repair_filter([this](ShardId shard) {
+    const Replica* replica = find_replica(shard);
+    return replica != nullptr && is_only_voter(*replica);
   });
   for (auto& [shard, stored] : recovered.replicas) {
     if (stored.record.state) {

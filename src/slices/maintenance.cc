@@ -4,6 +4,7 @@
 
 #include "base/logging.h"
 #include "runtime/paced_job.h"
+#include "slices/chunk_repair.h"
 #include "slices/rewrite.h"
 #include "slices/shard_rows.h"
 #include "slices/snapshot_stream.h"
@@ -255,7 +256,8 @@ SliceList Maintenance::add_small_neighbors(const std::shared_ptr<Slice>& slice) 
 // Encoding a snapshot verifies exactly the bytes that the slice needs.
 Task<absl::Status> Maintenance::scrub_slice(std::shared_ptr<Slice> slice) {
   ShardImage image = create_empty_image(slice->shard->get_id(), {}, slice->image.range);
-  image.slices[slice->family] = {slice->capture_image()};
+  const SliceImage slice_image = slice->capture_image();
+  image.slices[slice->family] = {slice_image};
   slice->scrub_time = core_.reactor.get_time() + core_.options.scrub_interval;
   SnapshotEncoder encoder(core_.directory, std::move(image), core_.limits.batch_bytes);
   absl::Status status;
@@ -266,7 +268,7 @@ Task<absl::Status> Maintenance::scrub_slice(std::shared_ptr<Slice> slice) {
     status = piece.status();
     if (piece.ok()) core_.metrics.scrubbed_bytes += piece->size();
   }
-  core_.report_error(status, slice.get());
+  status = co_await repair_or_report_error(core_, status, slice_image, *slice);
   ++core_.metrics.scrub_count;
   co_return status;
 }

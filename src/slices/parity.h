@@ -1,6 +1,6 @@
 // A delta file ends with a parity block: the XOR of all its other blocks. A damaged chunk can
 // concern any key of its slice, so without it one bad byte in each replica would lose the slice.
-// Only a recovery uses it; a serving replica with a damaged chunk takes a snapshot instead.
+// A recovery uses it, and so does a shard's only voter. Any other replica takes a snapshot instead.
 #pragma once
 
 #include <string>

@@ -1,5 +1,6 @@
 #include "slices/rewrite.h"
 
+#include "slices/chunk_repair.h"
 #include "slices/shard_rows.h"
 #include "slices/slice_scanner.h"
 
@@ -8,6 +9,11 @@ namespace {
 
 constexpr Duration deletion_rewrite_delay = 3min;
 constexpr uint64_t min_freed_large_bytes = 64 * kibibyte;
+
+// Returns the size of up to `count` of `total_count` equal items.
+uint64_t compute_share_bytes(uint64_t total_bytes, uint64_t count, uint64_t total_count) {
+  return total_count == 0 ? 0 : total_bytes * std::min(count, total_count) / total_count;
+}
 
 uint64_t estimate_output_bytes(const SliceImage& image) {
   const uint64_t added_bytes = image.delta_bytes - image.deletion_bytes;
@@ -68,8 +74,8 @@ class Rewrite {
       : core_(core), inputs_(std::move(inputs)), cache_transfer_(core.cache) {}
 
   Task<absl::Status> run_rewrite();
-  // The input in which the rewrite found DataLoss, if it did.
-  const Slice* get_damaged_input() const { return damaged_input_; }
+  // Returns OK if `status` of run_rewrite() came from a chunk that it has now repaired.
+  Task<absl::Status> handle_error(absl::Status status);
 
  private:
   bool is_current() const {
@@ -83,24 +89,24 @@ class Rewrite {
   auto run_io(Job job) {
     return run_job(core_.directory.get_background_executor(), core_.reactor, std::move(job));
   }
-  Task<absl::Status> write_outputs(std::vector<SliceImage> images);
+  Task<absl::Status> write_outputs();
   Task<absl::Status> open_outputs();
   void publish_outputs();
 
   StoreCore& core_;
   const SliceList inputs_;
+  std::vector<SliceImage> images_;  // Of the inputs.
   CacheTransfer cache_transfer_;
   uint64_t expected_bytes_ = 0;  // Of the outputs.
   SliceList outputs_;
-  const Slice* damaged_input_ = nullptr;
+  std::optional<size_t> unreadable_input_index_;
 };
 
 Task<absl::Status> Rewrite::run_rewrite() {
   const auto tail = std::make_shared<ByteBuffer>();
-  std::vector<SliceImage> images;
   bool frees_space = false;
   for (const auto& slice : inputs_) {
-    const SliceImage& image = images.emplace_back(slice->capture_image());
+    const SliceImage& image = images_.emplace_back(slice->capture_image());
     slice->add_tail(tail);
     frees_space |= would_shrink(image);
     expected_bytes_ += estimate_output_bytes(image);
@@ -109,7 +115,7 @@ Task<absl::Status> Rewrite::run_rewrite() {
   CO_ASSIGN_OR_RETURN(const auto reservation, co_await run_io([&] {
                         return core_.directory.reserve_space(expected_bytes_, frees_space);
                       }));
-  CO_RETURN_IF_ERROR(co_await write_outputs(std::move(images)));
+  CO_RETURN_IF_ERROR(co_await write_outputs());
   if (!is_current()) co_return absl::OkStatus();
   if (std::ranges::any_of(inputs_, [](auto& slice) { return slice->open || slice->is_opening; })) {
     CO_RETURN_IF_ERROR(co_await open_outputs());
@@ -122,8 +128,16 @@ Task<absl::Status> Rewrite::run_rewrite() {
   co_return absl::OkStatus();
 }
 
-Task<absl::Status> Rewrite::write_outputs(std::vector<SliceImage> images) {
-  const KeyRange range{images.front().range.start, images.back().range.end};
+Task<absl::Status> Rewrite::handle_error(absl::Status status) {
+  if (const std::optional<size_t> index = unreadable_input_index_) {
+    co_return co_await repair_or_report_error(core_, status, images_[*index], *inputs_[*index]);
+  }
+  core_.report_error(status, /*slice=*/nullptr);
+  co_return status;
+}
+
+Task<absl::Status> Rewrite::write_outputs() {
+  const KeyRange range{images_.front().range.start, images_.back().range.end};
   const RowFamily family = inputs_.front()->family;
   // The outputs get about equal sizes, with a margin so that no small one is left over.
   SliceLimits limits = core_.limits.slice;
@@ -132,14 +146,14 @@ Task<absl::Status> Rewrite::write_outputs(std::vector<SliceImage> images) {
       (output_count == 1 ? limits.max_base_bytes : expected_bytes_ / output_count) / 8 * 9;
   SliceBuilder builder(core_.directory, family, range, limits,
                        [this](const auto& page) { cache_transfer_.add_output_page(page); });
-  SliceScanner scanner(core_, std::move(images), range, WorkClass::Rewrite,
+  SliceScanner scanner(core_, images_, range, WorkClass::Rewrite,
                        [this](size_t slice_index, uint32_t page) {
                          cache_transfer_.begin_input_page(*inputs_[slice_index], page);
                        });
   while (!scanner.is_done()) {
     if (!is_current()) co_return absl::OkStatus();
     if (const absl::Status status = co_await scanner.scan_step(builder); !status.ok()) {
-      damaged_input_ = inputs_[scanner.get_slice_index()].get();
+      unreadable_input_index_ = scanner.get_slice_index();
       co_return status;
     }
     if (builder.get_buffered_bytes() >= core_.limits.batch_bytes) {
@@ -217,23 +231,25 @@ uint64_t estimate_deleted_bytes(const SliceImage& image) {
 }
 
 uint64_t estimate_replaced_large_bytes(const SliceImage& image) {
-  if (image.large_page_count == 0) return 0;
-  const uint64_t page_count =
-      std::min(image.put_count + image.deletion_count, image.large_page_count);
-  const uint64_t replaced_bytes = image.large_page_bytes * page_count / image.large_page_count;
+  const uint64_t replaced_bytes =
+      std::max(compute_share_bytes(image.large_page_bytes, image.put_count + image.deletion_count,
+                                   image.large_page_count),
+               compute_share_bytes(image.base_row_bytes, image.put_count, image.base_row_count));
   const uint64_t freed_bytes = replaced_bytes - std::min(replaced_bytes, image.put_bytes);
   return freed_bytes > (image.base_bytes / 4) + min_freed_large_bytes ? freed_bytes : 0;
 }
 
 bool would_shrink(const SliceImage& image) {
-  return estimate_output_bytes(image) + block_size_bytes < image.base_bytes;
+  // Deletions of rows that are still deltas only add to a slice, until a rewrite drops both.
+  const bool has_many_deletions = image.deletion_bytes > block_size_bytes &&
+                                  8 * image.deletion_count > image.base_row_count + image.put_count;
+  return has_many_deletions || estimate_output_bytes(image) + block_size_bytes < image.base_bytes;
 }
 
 Task<absl::Status> rewrite_slices(StoreCore& core, SliceList inputs) {
   Rewrite rewrite(core, std::move(inputs));
   const absl::Status status = co_await rewrite.run_rewrite();
-  core.report_error(status, rewrite.get_damaged_input());
-  co_return status;
+  co_return co_await rewrite.handle_error(status);
 }
 
 Task<absl::Status> resave_deltas(StoreCore& core, std::shared_ptr<Slice> slice) {
@@ -243,9 +259,9 @@ Task<absl::Status> resave_deltas(StoreCore& core, std::shared_ptr<Slice> slice) 
       co_await visit_deltas(core, image, WorkClass::Rewrite, [&](std::span<const Delta> deltas) {
         for (const Delta& delta : deltas) copy.append_delta(delta);
       });
-  core.report_error(status, slice.get());
-  if (!status.ok() || slice->is_retired()) co_return status;
-  // Meanwhile, chunks can only have been saved or appended.
+  if (!status.ok()) co_return co_await repair_or_report_error(core, status, image, *slice);
+  if (slice->is_retired()) co_return status;
+  // Meanwhile, chunks can only have been saved, repaired or appended.
   std::vector<DeltaChunk> chunks = copy.capture_image().chunks;
   chunks.insert(chunks.end(), slice->image.chunks.begin() + std::ssize(image.chunks),
                 slice->image.chunks.end());

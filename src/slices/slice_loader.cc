@@ -2,6 +2,7 @@
 
 #include "runtime/async_reader.h"
 #include "runtime/disk_operation.h"
+#include "slices/chunk_repair.h"
 #include "slices/shard_rows.h"
 #include "slices/slice_scanner.h"
 
@@ -118,8 +119,9 @@ void SliceLoader::start_openings() {
 
 Task<> SliceLoader::open_slice(std::shared_ptr<Slice> slice) {
   const DiskOperation request_wait(DiskOperation::Kind::RequestWait);
-  const absl::Status status = co_await build_open_slice(*slice);
-  core_.report_error(status, slice.get());
+  const SliceImage image = slice->capture_image();
+  const absl::Status status = co_await build_open_slice(*slice, image);
+  std::ignore = co_await repair_or_report_error(core_, status, image, *slice);
   if (core_.directory.has_failed()) co_return;
   slice->is_opening = false;
   --running_opening_count_;
@@ -128,8 +130,7 @@ Task<> SliceLoader::open_slice(std::shared_ptr<Slice> slice) {
   start_openings();
 }
 
-Task<absl::Status> SliceLoader::build_open_slice(Slice& slice) {
-  const SliceImage image = slice.capture_image();
+Task<absl::Status> SliceLoader::build_open_slice(Slice& slice, const SliceImage& image) {
   const auto tail = std::make_shared<ByteBuffer>();
   slice.add_tail(tail);
   CO_ASSIGN_OR_RETURN(auto base,

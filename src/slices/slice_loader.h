@@ -78,7 +78,7 @@ class SliceLoader {
 
   void start_openings();
   Task<> open_slice(std::shared_ptr<Slice> slice);
-  Task<absl::Status> build_open_slice(Slice& slice);
+  Task<absl::Status> build_open_slice(Slice& slice, const SliceImage& image);
 
   void start_loads();
   void read_on_executor(PageLoad& load);

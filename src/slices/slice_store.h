@@ -107,6 +107,11 @@ class SliceStore {
   // `on_damage` runs in a callback of its own after a read has found damage. Shards that were
   // recovered as damaged, or split from or merged with a damaged one, do not cause a call.
   void set_damage_handler(Callback<ShardId, const absl::Status&> on_damage);
+  // Selects the shards that a chunk does not damage if the parity of its file repairs it. By
+  // default there is none. `should_repair_chunks` must not call the store.
+  void set_repair_filter(absl::AnyInvocable<bool(ShardId)> should_repair_chunks) {
+    core_.should_repair_chunks = std::move(should_repair_chunks);
+  }
 
   // `memory_bytes` must not exceed that of the options.
   void set_memory_limit(size_t memory_bytes);

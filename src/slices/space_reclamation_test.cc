@@ -73,6 +73,18 @@ TEST_F(SpaceReclamationTest, DeltaFilesShrinkWhileRewritesStayUrgent) {
   EXPECT_LT(max_disk_bytes, 4 * mebibyte);  // Of 26 MiB that were written.
 }
 
+TEST_F(SpaceReclamationTest, DeletingLinksOfDeltasFreesSpaceWithinDiskReserve) {
+  node.machine.disk.set_free_bytes(node.directory_options.disk_reserve_bytes - mebibyte);
+  ShardRows& shard = get_store().create_shard(first_id, {}, whole_range);
+  for (const bool is_deletion : {false, true}) {
+    change_links(shard, 0, 0, 20'000, is_deletion);
+    ASSERT_EQ(node.write_checkpoint(), absl::OkStatus());
+  }
+  node.simulation.run_for(1min);
+  EXPECT_EQ(get_metrics().rewrite_count, 1);
+  EXPECT_LT(get_settled_disk_bytes(), 64 * kibibyte);
+}
+
 TEST_F(SpaceReclamationTest, DeletingLargeValuesFreesSpace) {
   change_values(install_values(large_values), large_values, "");
   EXPECT_LT(get_settled_disk_bytes(), 2 * mebibyte);
@@ -81,6 +93,13 @@ TEST_F(SpaceReclamationTest, DeletingLargeValuesFreesSpace) {
 TEST_F(SpaceReclamationTest, OverwritingLargeValuesFreesSpace) {
   change_values(install_values(large_values), large_values, "v");
   EXPECT_LT(get_settled_disk_bytes(), 2 * mebibyte);
+}
+
+// The deltas stay below every budget, and the pages are not large.
+TEST_F(SpaceReclamationTest, OverwritingValuesBelowOneKibibyteFreesSpace) {
+  constexpr RowShape shape{10'000, 8, 500};
+  change_values(install_values(shape), shape, "v");
+  EXPECT_LT(get_settled_disk_bytes(), mebibyte);
 }
 
 TEST_F(SpaceReclamationTest, DeletingLargeValuesAmongSmallOnesFreesSpace) {

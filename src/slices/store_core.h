@@ -104,6 +104,7 @@ class StoreCore {
 
   Callback<> on_usage_updated;
   Callback<ShardId, const absl::Status&> on_damage;
+  absl::AnyInvocable<bool(ShardId)> should_repair_chunks;  // Can be null.
 
  private:
   void close_excess_slices();

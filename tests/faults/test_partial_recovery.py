@@ -296,12 +296,13 @@ def test_one_damaged_block_in_each_delta_file_costs_no_edge(
     for path in list_data_files(node, [".deltas"]):
         if path.stat().st_size >= BLOCK_SIZE_BYTES:
             overwrite_bytes(path, 0, BLOCK_SIZE_BYTES)
-    start_damaged_nodes(cluster)
-    assert "store is unusable" not in node.read_log()
+    node.start()
+    wait_until(lambda: "parity has repaired" in node.read_log(), "a chunk is repaired")
     time.sleep(3)  # The scrubber reads every other slice too.
-    assert recover_shards(cluster) == 0
-    assert not (node.data_directory / "superseded").exists()
     check_edges(cluster, properties_by_source)
+    assert "store is unusable" not in node.read_log()
+    assert node.connect().info()["damage_detections_total"] == 0
+    assert not (node.data_directory / "superseded").exists()
 
 
 @pytest.mark.parametrize("is_verified", [False, True])
@@ -331,6 +332,7 @@ def test_destroyed_delta_files_cause_no_wrong_reply(
 ) -> None:
     cluster = start_cluster(create_cluster, 1, "--checkpoint-log-mib=1")
     node = cluster.nodes[0]
+    node.connect().execute_command("KV.PUT", "key", "value")
     properties_by_source = add_edges_and_kill(cluster)
     overwrite_files(list_data_files(node, [".deltas"]))
     if is_retired:
@@ -340,6 +342,9 @@ def test_destroyed_delta_files_cause_no_wrong_reply(
         wait_until(lambda: "awaits a snapshot" in node.read_log(), "a replica is damaged")
     assert recover_shards(cluster) == 1
     assert check_edges_are_right_or_unavailable(node, properties_by_source) < 30
+    pipeline = node.connect().pipeline(transaction=False).execute_command("KV.GET", "key")
+    [reply] = pipeline.execute(raise_on_error=False)
+    assert reply == b"value" or str(reply).startswith("UNAVAILABLE")
 
 
 @pytest.mark.parametrize("copy_index", [0, 1])

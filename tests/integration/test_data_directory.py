@@ -9,6 +9,7 @@ from store_files import (
     DATA_SUFFIXES,
     SLICE_DIRECTORY,
     find_data_files,
+    overwrite_bytes,
     overwrite_content,
     wait_until_stored,
 )
@@ -120,6 +121,8 @@ def test_damaged_block_fails_its_keys_and_keeps_the_store(node, suffix):
     path = wait_until_stored(node, values[20], suffix)
     node.stop()
     overwrite_content([path], values[20])
+    if suffix == ".deltas":
+        overwrite_bytes(path, path.stat().st_size - 4096, 4096)  # The parity would repair it.
 
     node.start()
     wait_until(lambda: "is damaged" in node.read_log(), "the node finds the damage")
