@@ -46,7 +46,8 @@ with no scan, so a write began between the two. `verify --repair` reads all loss
 
 The index of a split list does not know whether the forward link was prepared. It used to confirm such a write alone, and the blind undo of a later,
 refused removal then created the missing forward link (seeds 27024771 and 27041293). An exact undo would need every `Prepare` to observe its link.
-Instead the index now reads the forward link, and aborts if an intact one shows that the write never arrived.
+Instead the index now reads the forward link, and aborts if an intact one shows that the write never arrived. I first did so only for `Lost`.
+Seed 78 then found the mirror case: a reverse link that had lost a removal was already in the requested state, and confirmed an add that was never prepared.
 
 The bound needs no wall clock, but the recording leader must have heard the cluster time of the write's index shard. A restored majority waits for
 every member, and `shard recover` surveys every running node. A flag for resent requests would not need that. It would also mark writes that began

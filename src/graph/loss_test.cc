@@ -332,6 +332,24 @@ TEST_F(LossTest, IndexAbortsAnExpiredWriteThatNeverReachedItsIntactForwardLink) 
   expect_edge_time(edge, std::nullopt);
 }
 
+TEST_F(LossTest, StaleReverseLinkDoesNotConfirmAnAddThatNeverReachedItsForwardLink) {
+  add_settled_edge();
+  const Rows reverse_rows = erase_section(Section(edge.get_reverse_list()));
+  ASSERT_TRUE(remove_edge(edge).value());
+  request_filter = [](const kv::ReceivedRequest& request) {
+    return !is_step(request, WriteStep::Prepare) && !is_step(request, WriteStep::Query);
+  };
+  EXPECT_TRUE(absl::IsUnknown(add_edge(edge, time_ms).status()));
+  simulation.run_for(10s);
+  packed_rows.insert(reverse_rows.begin(), reverse_rows.end());
+  report_loss(Reverse);
+  request_filter = nullptr;
+  replace_leader(find_owner(Index));
+  simulation.run_for(1s);
+  EXPECT_EQ(get_edge(edge), std::nullopt);
+  EXPECT_THAT(scan_list(edge.get_forward_list()), testing::IsEmpty());
+}
+
 TEST_F(LossTest, RefusedRemovalOfALostLinkHasNoEffectAfterItsFenceExpires) {
   add_settled_edge();
   erase_section(Section(edge.get_reverse_list()));

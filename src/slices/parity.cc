@@ -59,8 +59,9 @@ absl::StatusOr<std::string> repair_chunk(SliceDirectory& directory, const FileEx
     if (compute_checksum(chunk) == extent.checksum) return chunk;
     toggle_errors(offset);
   }
-  return absl::DataLossError(fmt::format("the parity of '{}' does not repair the chunk at offset {}",
-                                         directory.get_path(*extent.file), extent.offset));
+  return absl::DataLossError(
+      fmt::format("the parity of '{}' does not repair the chunk at offset {}",
+                  directory.get_path(*extent.file), extent.offset));
 }
 
 }  // namespace hivegraph::slices

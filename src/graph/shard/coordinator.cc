@@ -46,14 +46,6 @@ WriteStep choose_retry_step(const Intent& intent, ClusterTime now) {
   return intent.request.expiry < now ? WriteStep::Query : WriteStep::Prepare;
 }
 
-// Returns the final step of an expired write whose reverse link is in the requested state. That
-// proves a commit, and so a prepare, except for a repair, which can begin in that state.
-WriteStep choose_unchanged_step(const Intent& intent, WriteStep answered_step) {
-  const bool is_repair = intent.is_repair || intent.is_restore;
-  return is_repair && answered_step == WriteStep::Query ? WriteStep::ExpireRepair
-                                                        : WriteStep::Confirm;
-}
-
 // `loss` is the unrepaired loss of the reverse link, or null. With one, the link proves nothing.
 Outcome decide_expired_commit(const CommitHeader& header, bool is_present, const Loss* loss) {
   const bool is_in_requested_state = is_present == (header.flags.is_add != 0);
@@ -627,7 +619,7 @@ void Coordinator::handle_step_reply(const StepRequest& request, std::string_view
         admitted.push_back(intent);
         break;
       case Outcome::Unchanged:
-        propose_outcome(*intent, choose_unchanged_step(*intent, request.step));
+        finalize_unchanged_write(*intent, request.step);
         break;
       case Outcome::Refused:
         if (request.step == WriteStep::Prepare) {
@@ -720,10 +712,24 @@ void Coordinator::propose_outcome(Intent& intent, WriteStep step) {
   propose_local_outcome(intent, step);
 }
 
+// The write has expired, and its reverse link is in the requested state. That proves a commit, and
+// so a prepare, unless the link was in that state before: as for a repair, or after a loss.
+void Coordinator::finalize_unchanged_write(Intent& intent, WriteStep answered_step) {
+  if (answered_step != WriteStep::Query) return propose_outcome(intent, WriteStep::Confirm);
+  if (intent.is_repair || intent.is_restore) {
+    return propose_outcome(intent, WriteStep::ExpireRepair);
+  }
+  confirm_if_prepared(intent);
+}
+
 // The write can have been acknowledged, so an intact range keeps it, and the repair completes it.
 // After a loss of this range, a forward link in another shard decides for itself.
 void Coordinator::finalize_lost_write(Intent& intent) {
   if (precedes_own_loss(state_, intent)) return propose_local_outcome(intent, WriteStep::Abort);
+  confirm_if_prepared(intent);
+}
+
+void Coordinator::confirm_if_prepared(Intent& intent) {
   if (intent.is_prepared) return propose_outcome(intent, WriteStep::Confirm);
   intent.phase = IntentPhase::Requested;
   intent.request_time = MonotonicTime::max();

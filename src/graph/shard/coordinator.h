@@ -102,7 +102,9 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
   void record_commit(Intent& intent);
   void propose_outcome(Intent& intent, WriteStep step);
   void propose_local_outcome(Intent& intent, WriteStep step);
+  void finalize_unchanged_write(Intent& intent, WriteStep answered_step);
   void finalize_lost_write(Intent& intent);
+  void confirm_if_prepared(Intent& intent);
   void propose_confirmations();
 
   void schedule_retry();

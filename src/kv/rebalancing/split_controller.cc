@@ -147,9 +147,8 @@ Task<absl::Status> SplitController::split_at(std::string key) {
   // Nothing suspends from the observation until both entries have been proposed.
   std::optional<std::string> preparation;
   while (true) {
-    co_await runner_.wait_until([&] {
-      return replica_.is_serving() && !replica_.get_raft().is_transferring_leadership();
-    });
+    co_await runner_.wait_until(
+        [&] { return replica_.is_serving() && !replica_.get_raft().is_transferring_leadership(); });
     preparation = replica_.get_state_machine().prepare_split(key, replica_.get_rows());
     if (preparation) break;
     co_await runner_.wait_for_load();
