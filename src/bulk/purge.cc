@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <nlohmann/json.hpp>
 
 #include "base/progress.h"
 #include "bulk/verify/losses.h"
@@ -90,6 +91,27 @@ absl::StatusOr<std::vector<PurgedList>> select_lists(client::Client& client,
   return lists;
 }
 
+// Tells the consumers of the change stream which edges of `vertex` must not return.
+absl::Status record_purge(client::Client& client, uint64_t vertex,
+                          const PurgeOptions& options) try {
+  nlohmann::json filters = nlohmann::json::object();
+  if (!options.edge_types.empty()) filters["types"] = options.edge_types;
+  if (options.direction) filters["direction"] = get_direction_name(*options.direction);
+  if (options.since_ms) filters["since"] = *options.since_ms;
+  if (options.until_ms) filters["until"] = *options.until_ms;
+  client.execute({"CHANGES.MARKPURGE", fmt::to_string(vertex), filters.dump()},
+                 client::Retry::Always);
+  return absl::OkStatus();
+} catch (const client::Error& error) {
+  const client::ErrorCode code = error.get_code();
+  if (code != client::ErrorCode::Unavailable && code != client::ErrorCode::Indeterminate) throw;
+  // The removals may not need that shard.
+  return absl::UnavailableError(fmt::format(
+      "removed the edges in the lists of vertex {}; purge again once every shard is available, to "
+      "record the purge in the change stream: {}",
+      vertex, error.what()));
+}
+
 }  // namespace
 
 absl::StatusOr<std::vector<PurgedList>> purge_vertex(ClientPool& pool, uint64_t vertex,
@@ -111,6 +133,8 @@ absl::StatusOr<std::vector<PurgedList>> purge_vertex(ClientPool& pool, uint64_t 
                     "available, to confirm that no other remains: {}",
                     vertex, error.what()));
   }
+  if (!options.is_dry_run)
+    loss_status.Update(record_purge(pool.get_control_client(), vertex, options));
   std::vector<ListInterval> intervals;
   uint64_t degree_sum = 0;
   for (PurgedList& list : lists) {

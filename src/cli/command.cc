@@ -60,6 +60,8 @@ void add_connection_options(CLI::App& command, client::ClientOptions& options) {
     return command.add_option(name, path, description)->check(CLI::ExistingFile);
   };
 
+  // Several subcommands can share `options`.
+  command.preparse_callback([&options, name = command.get_name()](size_t) { options.name = name; });
   auto* address = command.add_option("--address", options.addresses, "Client ports of any nodes");
   address->delimiter(',')->allow_extra_args(false)->type_name("HOST:PORT[,...]");
   address->default_str(options.addresses.front());

@@ -22,7 +22,8 @@ CLI::App& add_command(CLI::App& parent, const std::string& name, const std::stri
 CLI::Validator require_local_file();  // Accepts "-", for standard input or output.
 CLI::Validator require_local_path();
 
-// Adds --address, --user, --password-file and the TLS options. Parsing stores them in `options`.
+// Adds --address, --user, --password-file and the TLS options. Parsing stores them in `options`,
+// with the subcommand's name.
 void add_connection_options(CLI::App& command, client::ClientOptions& options);
 
 }  // namespace hivegraph::cli

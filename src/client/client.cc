@@ -244,6 +244,9 @@ void Client::connect() {
         execute_once(*connection_, {"AUTH", options_.user, options_.password},
                      options_.connect_timeout);
       }
+      if (!options_.name.empty()) {
+        execute_once(*connection_, {"CLIENT", "SETNAME", options_.name}, options_.connect_timeout);
+      }
       check_cluster_id();
       has_connected_ = true;
       return;

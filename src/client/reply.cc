@@ -28,6 +28,7 @@ ErrorCode parse_error_code(std::string_view error_reply) {
   if (prefix == "UNAVAILABLE") return ErrorCode::Unavailable;
   if (prefix == "OVERLOADED") return ErrorCode::Overloaded;
   if (prefix == "FULL") return ErrorCode::Full;
+  if (prefix == "EXPIRED") return ErrorCode::Expired;
   if (prefix == "REJECTED") return ErrorCode::Rejected;
   if (prefix == "INDETERMINATE") return ErrorCode::Indeterminate;
   if (prefix == "NOAUTH" || prefix == "WRONGPASS" || prefix == "NOPERM") {

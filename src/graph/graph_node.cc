@@ -38,7 +38,7 @@ kv::StateMachineFactory GraphNode::get_key_value_factory() {
     return kv::create_recording_state_machine(
         shard, std::make_unique<ShardChanges>(
                    shard, state.leader_context,
-                   std::shared_ptr<size_t>(state.memory, &state.memory->outbox_bytes)));
+                   std::shared_ptr<ChangeTotals>(state.memory, &state.memory->changes)));
   };
 }
 

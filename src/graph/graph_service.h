@@ -144,6 +144,8 @@ struct GraphStatistics {
   uint64_t delayed_write_count = 0;   // Writes queued behind an intent or a stalled shard.
 };
 
+class ChangeService;
+
 // One reactor's interface to the graph. Not thread-safe.
 //
 // Every operation copies its arguments. Its callback runs exactly once, never inside the call, and
@@ -249,6 +251,8 @@ class GraphService {
   // for it.
   virtual void claim_type(EdgeType type, std::string_view name, MonotonicTime deadline,
                           ResultCallback<bool> on_done) = 0;
+
+  virtual ChangeService& get_changes() = 0;
 
   // Returns the lists that this reactor's callers read most, hottest first.
   virtual std::vector<HotList> get_hot_lists(size_t max_list_count) = 0;

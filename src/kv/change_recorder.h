@@ -17,10 +17,6 @@ inline bool is_change_message(std::string_view bytes) {
   return bytes.starts_with(change_message_marker);
 }
 
-inline uint64_t get_wall_time_ms(const Reactor& reactor) {
-  return std::max<int64_t>(reactor.get_wall_time().time_since_epoch() / 1ms, 0);
-}
-
 // A part of one replica's state machine, which passes it the messages with the marker.
 class ChangeRecorder {
  public:
@@ -29,6 +25,7 @@ class ChangeRecorder {
   // For a leader: whether a write that it proposes now must have the field CommitTime, and with it
   // Origin and PreviousValue where they apply.
   virtual bool needs_commit_time() const = 0;
+  virtual uint64_t get_wall_time_ms() const = 0;  // For that field.
   // For a leader: returns ResourceExhausted while too many records await their shipment.
   virtual absl::Status admit_write(bool is_removal) const = 0;
 

@@ -267,8 +267,7 @@ class KeyValueStateMachine final : public StateMachine {
       if (!command) return trace::Stage::Load;
     }
     if (needs_commit_time()) {
-      KeyValueCommand::append_change_fields(*command, request.origin,
-                                            get_wall_time_ms(shard_.get_reactor()));
+      KeyValueCommand::append_change_fields(*command, request.origin, changes_->get_wall_time_ms());
     }
     const ProposalNumber proposal = shard_.propose_command(*command, &responder);
     const KeyValueCommand proposed = KeyValueCommand::parse_command(*command);

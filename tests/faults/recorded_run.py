@@ -2,6 +2,7 @@
 
 import json
 import random
+import subprocess
 import time
 from collections import Counter
 from collections.abc import Iterator, Sequence
@@ -38,6 +39,7 @@ class RecordedRun:
         self.minority_size = replica_count // 2
         self.totals = Counter()
         self.intervals = []
+        self.recorder: subprocess.Popen[str] | None = None
 
     def log_event(self, description: str, nodes: Sequence[FaultyNode] = ()) -> None:
         """Prints the wall time of the node logs and the monotonic time of the history."""
@@ -94,6 +96,11 @@ class RecordedRun:
                 return False
         return True
 
+    def stop_recorder(self) -> None:
+        """Ends the load. The recorder lets its writes settle and makes its final reads."""
+        self.recorder.stdin.close()
+        assert self.recorder.wait(timeout=120) == 0
+
     def check_history(self, history_path: Path) -> None:
         """Deletes the history unless it has a violation."""
         intervals_path = history_path.with_name("intervals.json")
@@ -135,10 +142,9 @@ def record_run(directory: Path, *, seed: int = 1, **options) -> Iterator[Recorde
     with start_unloaded_run(directory, seed=seed, **options) as run:
         addresses = ",".join(node.address for node in run.cluster.nodes)
         command = (HISTORY_TOOL, "record", history_path, "--seed", seed, "--address", addresses)
-        with start_program(*command, *run.cluster.client_arguments) as recorder:
+        with start_program(*command, *run.cluster.client_arguments) as run.recorder:
             time.sleep(2)
             yield run
             run.wait_for_recovery()
-            recorder.stdin.close()
-            assert recorder.wait(timeout=120) == 0
+            run.stop_recorder()
     run.check_history(history_path)

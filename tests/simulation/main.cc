@@ -29,6 +29,7 @@ struct Options {
   bool is_verbose = false;
   bool is_tracing = false;
   bool prints_coverage = false;
+  bool always_records_changes = false;
 };
 
 pid_t start_seed_process(uint64_t seed, const Options& options, Coverage& coverage) {
@@ -38,7 +39,7 @@ pid_t start_seed_process(uint64_t seed, const Options& options, Coverage& covera
   if (process > 0) return process;
   constexpr rlimit cpu_limit_seconds{.rlim_cur = 120, .rlim_max = 121};
   setrlimit(RLIMIT_CPU, &cpu_limit_seconds);
-  const std::string summary = run_seed(seed);
+  const std::string summary = run_seed(seed, options.always_records_changes || seed % 2 == 1);
   coverage.add_seed();
   if (options.is_verbose) fmt::print("{}\n", summary);
   std::exit(EXIT_SUCCESS);  // NOLINT(concurrency-mt-unsafe): there is one thread.
@@ -61,8 +62,9 @@ uint64_t run_seeds(const Options& options, Coverage& coverage) {
     const uint64_t seed = running_seeds.extract(process).mapped();
     if (status == 0) continue;
     ++failed_count;
-    fmt::print("seed {0} FAILED ({1}); replay: hivegraph_simulate --seed {0} --trace\n", seed,
-               WIFSIGNALED(status) ? sigdescr_np(WTERMSIG(status)) : "nonzero exit status");
+    fmt::print("seed {0} FAILED ({1}); replay: hivegraph_simulate --seed {0} --trace{2}\n", seed,
+               WIFSIGNALED(status) ? sigdescr_np(WTERMSIG(status)) : "nonzero exit status",
+               options.always_records_changes ? " --changes" : "");
   }
   return failed_count;
 }
@@ -95,6 +97,8 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
   app.add_flag("--verbose", options.is_verbose, "Print a summary of each seed");
   app.add_flag("--trace", options.is_tracing, "Print the faults and the nodes' debug logs");
   app.add_flag("--coverage", options.prints_coverage, "Print how many seeds had each event");
+  app.add_flag("--changes", options.always_records_changes,
+               "Follow the change stream in the even seeds too");
   CLI11_PARSE(app, argument_count, arguments);
 
   hivegraph::set_log_level(options.is_tracing ? LogLevel::Debug : LogLevel::Error);

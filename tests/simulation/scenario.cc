@@ -34,6 +34,8 @@ graph::GraphOptions draw_graph_options(Scheduler& scheduler) {
   options.hot_reads_per_second = draw_choice(scheduler, {1U, 10U, 1000U});
   options.read_sampling_period = 1;
   options.fetches_per_second_per_relay = draw_choice(scheduler, {2U, 10U});
+  options.change_shipment_bytes = size_t{options.split_link_count} * 8;
+  options.change_segment_bytes = size_t{options.min_indexed_link_count} * 64;
   return options;
 }
 

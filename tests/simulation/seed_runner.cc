@@ -37,6 +37,7 @@ Task<> check_repaired_cluster(SimulatedCluster& cluster, Workload& workload) {
   co_await check_settled_state(cluster, workload);
   co_await check_writes_succeed(cluster, workload);
   check_histories(workload);
+  co_await workload.get_changes().check_stream();
   co_await check_replica_checksums(cluster);
 }
 
@@ -53,9 +54,11 @@ Task<> run_checked_rounds(SimulatedCluster& cluster, Workload& workload, FaultIn
   co_await check_repaired_cluster(cluster, workload);
 }
 
-Task<> run_phases(SimulatedCluster& cluster, Workload& workload, FaultInjector& injector) {
+Task<> run_phases(SimulatedCluster& cluster, Workload& workload, FaultInjector& injector,
+                  bool records_changes) {
   co_await initialize_cluster(cluster);
   co_await wait_for_repair(cluster);
+  if (records_changes) co_await workload.get_changes().start();
   co_await workload.load_graph();
   co_await run_checked_rounds(cluster, workload, injector);
   // Pages can skip a sub-partition only if its list has at least three.
@@ -82,14 +85,14 @@ Task<> run_phases(SimulatedCluster& cluster, Workload& workload, FaultInjector& 
 
 }  // namespace
 
-std::string run_seed(uint64_t seed) {
+std::string run_seed(uint64_t seed, bool records_changes) {
   SimulatedCluster cluster(seed);
   set_log_prefix(
       [&] { return fmt::format("seed {} at {:.6f}: ", seed, cluster.get_elapsed_time() / 1.0s); });
   const absl::Cleanup remove_prefix = [] { set_log_prefix(nullptr); };
   Workload workload(cluster);
   FaultInjector injector(cluster, workload);
-  cluster.run_task(run_phases(cluster, workload, injector));
+  cluster.run_task(run_phases(cluster, workload, injector, records_changes));
   for (SimulatedNode* node : cluster.list_nodes()) node->crash_process();
   std::string events;
   for (const auto& [name, count] : get_event_counts()) {

@@ -105,12 +105,17 @@ struct LocateRequest {
   PartitionIndex partition = 0;
   CursorStart start{};
   uint64_t time_ms = 0;
+  // The progress of the search for a time, from the previous reply. It counts only in its epoch.
+  uint64_t epoch = 0;
+  PartitionPosition position;
+  uint64_t last_segment = UINT64_MAX;
 };
 
 enum class PartitionStatus : uint8_t {
   Ready,
   Disabled,     // The shard has no retention.
   Starting,     // A source has not shipped yet.
+  Searching,    // The position is only a lower bound. Repeat the request with this progress.
   Expired,      // The retention has dropped records that the request needs.
   Interrupted,  // The position is of another epoch.
   Invalid,      // The position never existed.
@@ -123,6 +128,7 @@ struct LocateReply {
   uint64_t resolved_time_ms = 0;  // Of the partition's end.
   uint64_t complete_from_ms = 0;  // The partition has all changes from this commit time on.
   uint64_t retained_bytes = 0;
+  uint64_t last_segment = UINT64_MAX;  // The upper bound of a search.
 };
 
 struct PartitionRead {

@@ -1,6 +1,7 @@
 #include "graph/changes/change_partition.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/mix_bits.h"
 #include "graph/changes/outbox.h"
@@ -8,6 +9,10 @@
 namespace hivegraph::graph {
 namespace {
 
+// A segment that fills slowly is stored after this time, so that it can expire.
+constexpr Duration max_open_segment_age = 5s;
+// Several times the interval at which the age advances.
+constexpr Duration max_age_step = 2s;
 constexpr uint64_t max_deletions_per_command = 1024;
 // Bounds the time that a read takes on its reactor if it skips most records.
 constexpr size_t max_scanned_bytes = mebibyte;
@@ -98,6 +103,7 @@ void ChangePartition::adopt_lineage(const SourceRange& range, Source& source) {
 
 void ChangePartition::apply_shipment(const Shipment& shipment, size_t segment_size_bytes,
                                      ClusterTime now, storage::MutationBatch& batch) {
+  advance_age(now, batch);
   const auto [first, end] = divide_sources(shipment.range.keys);
   uint64_t max_watermark = 0;
   for (auto source = first; source != end; ++source) {
@@ -115,12 +121,12 @@ void ChangePartition::apply_shipment(const Shipment& shipment, size_t segment_si
     const OutboxEntry entry = OutboxEntry::take_entry(entries);
     if (is_duplicate(entry)) continue;
     if (state_.open_records.empty()) {
-      state_.open_time = now;
+      state_.first_append_age = state_.age;
       header.resolved_time_ms = compute_resolved_time_ms();
     }
     state_.open_records.append(entry.get_record_bytes());
     header.max_time_ms = std::max(header.max_time_ms, get_commit_time_ms(entry.record.version));
-    header.last_append_time = now;
+    header.last_append_age = state_.age;
     if (state_.open_records.size() >= segment_size_bytes) close_segment(batch);
   }
 
@@ -134,6 +140,15 @@ void ChangePartition::apply_shipment(const Shipment& shipment, size_t segment_si
     // The boundary of a merged shard goes.
     element = std::exchange(previous, source) == source ? state_.sources.erase(element)
                                                         : std::next(element);
+  }
+}
+
+void ChangePartition::advance_age(ClusterTime now, storage::MutationBatch& batch) {
+  state_.age +=
+      std::clamp<Duration>(now - std::exchange(state_.age_update_time, now), 0s, max_age_step);
+  if (!state_.open_records.empty() &&
+      state_.age - state_.first_append_age >= max_open_segment_age) {
+    close_segment(batch);
   }
 }
 
@@ -193,17 +208,26 @@ std::optional<LocateReply> ChangePartition::locate_start(const LocateRequest& re
     reply.status = PartitionStatus::Expired;
     return reply;
   }
-  // Skips the segments whose records are all earlier.
-  for (uint64_t last = state_.open_segment; reply.position.segment < last;) {
-    const uint64_t middle = reply.position.segment + ((last - reply.position.segment) / 2);
+  reply.last_segment = state_.open_segment;
+  if (request.epoch == state_.epoch && request.position.segment <= state_.open_segment) {
+    if (request.position.segment > reply.position.segment) reply.position = request.position;
+    reply.last_segment = std::min(reply.last_segment, request.last_segment);
+  }
+  // Skips the segments whose records are all earlier. A miss ends this part of the search, because
+  // the cache need not hold all of its rows together.
+  while (reply.position.segment < reply.last_segment) {
+    const uint64_t middle = std::midpoint(reply.position.segment, reply.last_segment);
     const std::optional<Segment> segment = load_segment(middle, rows);
-    if (!segment) return std::nullopt;
+    if (!segment)
+      return reply.status == PartitionStatus::Searching ? std::optional(reply) : std::nullopt;
+    reply.status = PartitionStatus::Searching;
     if (segment->header.max_time_ms < request.time_ms) {
       reply.position = {middle + 1, segment->get_end_offset()};
     } else {
-      last = middle;
+      reply.last_segment = middle;
     }
   }
+  reply.status = PartitionStatus::Ready;
   return reply;
 }
 

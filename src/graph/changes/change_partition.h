@@ -16,8 +16,8 @@ struct SegmentHeader {
   uint64_t offset_bytes = 0;  // Of its first record.
   // The records of this segment and of all later ones have greater commit times.
   uint64_t resolved_time_ms = 0;
-  uint64_t max_time_ms = 0;  // Of the records of this segment and of all earlier ones.
-  ClusterTime last_append_time;
+  uint64_t max_time_ms = 0;    // Of the records of this segment and of all earlier ones.
+  Duration last_append_age{};  // See ChangePartition::advance_age().
 };
 
 // What a partition knows about one range of the keys whose changes it holds.
@@ -48,8 +48,10 @@ class ChangePartition {
     PartitionPosition start;                       // Of the oldest retained record.
     uint64_t open_segment = 0;
     SegmentHeader open_header;
-    ClusterTime open_time;  // Of the first append.
+    Duration first_append_age{};
     std::string open_records;
+    Duration age{};
+    ClusterTime age_update_time;
   };
 
   struct Segment {
@@ -74,8 +76,10 @@ class ChangePartition {
   void start_epoch(uint64_t cause);
   void apply_shipment(const Shipment& shipment, size_t segment_size_bytes, ClusterTime now,
                       storage::MutationBatch& batch);
-  // Stores the open segment, which must have a record, as a row.
-  void close_segment(storage::MutationBatch& batch);
+  // The retention is measured in the partition's age. That follows cluster time in steps of limited
+  // size, so neither a clock that jumps nor an outage, during which no consumer can read, drops a
+  // record.
+  void advance_age(ClusterTime now, storage::MutationBatch& batch);
   void expire_records(const ExpireCommand& command, storage::MutationBatch& batch);
 
   // These three are for a leader, and return nullopt while a row loads.
@@ -91,6 +95,8 @@ class ChangePartition {
   // Makes both bounds of `keys` boundaries of sources, and returns those in between.
   std::pair<Sources::iterator, Sources::iterator> divide_sources(const KeyRange& keys);
   void adopt_lineage(const SourceRange& range, Source& source);
+  // Stores the open segment, which must have a record, as a row.
+  void close_segment(storage::MutationBatch& batch);
   void drop_all_records();
   uint64_t compute_resolved_time_ms() const;
   PartitionStatus validate_position(const PartitionRead& read) const;

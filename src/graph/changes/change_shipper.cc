@@ -30,7 +30,7 @@ void ChangeShipper::run_cycle() {
     return;
   }
   next_idle_cycle_time_ = now + idle_interval;
-  AdvanceCommand command{generation_, kv::get_wall_time_ms(context_.reactor)};
+  AdvanceCommand command{generation_, changes_.get_wall_time_ms()};
   for (size_t index = 0; index < queues_.size(); ++index) {
     if (queues_[index].phase != Phase::Acknowledged) continue;
     queues_[index].phase = Phase::Idle;

@@ -20,7 +20,6 @@ class ChangeShipper {
  public:
   ChangeShipper(ShardChanges& changes, ReactorContext& context);
 
-  uint64_t get_generation() const { return generation_; }
   // Call it when an Advance command has applied.
   void ship_queues();
 

@@ -8,7 +8,7 @@ namespace hivegraph::graph {
 namespace {
 
 constexpr Duration maintenance_interval = 250ms;
-constexpr Duration continuation_delay = 20ms;  // After a miss, or while rows await their deletion.
+constexpr Duration continuation_delay = 20ms;  // After an expiry, which can have left work.
 constexpr Duration silence_timeout = 2s;
 
 }  // namespace
@@ -30,41 +30,64 @@ void PartitionKeeper::maintain_partitions() {
   const bool checks_sources = now >= next_source_check_time_;
   if (checks_sources) next_source_check_time_ = now + silence_timeout / 2;
   for (const ChangePartition& partition : changes_.get_partitions()) {
-    const ChangePartition::State& state = partition.get_state();
     if (checks_sources) configure_silent_source(partition);
-    ExpireCommand command{state.index, state.start};
-    if (!find_expired_records(partition, command) || partition.has_dropped_rows()) {
-      timer_->schedule_after(continuation_delay);
-    }
-    if (command.position == state.start && !partition.has_dropped_rows()) continue;
-    last_proposal_ =
-        shard.propose_command(format_change_message(ChangeMessageKind::Expire, command), nullptr);
+    if (!is_loading_ && !expire_partition(partition)) wait_for_row(partition.get_state().index);
   }
 }
 
-// Ages are in cluster time, so a wall clock that jumps drops no record.
+void PartitionKeeper::wait_for_row(PartitionIndex index) {
+  is_loading_ = true;
+  changes_.get_shard().defer_write(/*size_bytes=*/0, lifetime_.guard_callback([this, index] {
+    is_loading_ = false;
+    for (const ChangePartition& partition : changes_.get_partitions()) {
+      if (partition.get_state().index == index && !expire_partition(partition)) wait_for_row(index);
+    }
+  }));
+}
+
+bool PartitionKeeper::expire_partition(const ChangePartition& partition) {
+  const ChangePartition::State& state = partition.get_state();
+  ExpireCommand command{state.index, state.start};
+  const bool is_complete = find_expired_records(partition, command);
+  const bool has_progress = command.position != state.start;
+  if (has_progress || partition.has_dropped_rows()) {
+    last_proposal_ = changes_.get_shard().propose_command(
+        format_change_message(ChangeMessageKind::Expire, command), nullptr);
+    timer_->schedule_after(continuation_delay);
+  }
+  // After progress, the next search starts elsewhere and needs another row.
+  return is_complete || has_progress;
+}
+
+bool PartitionKeeper::is_expired(const ChangePartition& partition,
+                                 const SegmentHeader& header) const {
+  const ChangeRetention& retention = changes_.get_retention();
+  const uint64_t size_bytes = partition.get_end().offset_bytes - header.offset_bytes;
+  return partition.get_state().age - header.last_append_age >
+             std::chrono::seconds(retention.seconds) ||
+         (retention.max_bytes != 0 && size_bytes > retention.max_bytes / change_partition_count);
+}
+
 bool PartitionKeeper::find_expired_records(const ChangePartition& partition,
                                            ExpireCommand& command) {
-  const ChangeRetention& retention = changes_.get_retention();
-  const ClusterTime min_append_time =
-      context_.endpoint.get_cluster_time() - std::chrono::seconds(retention.seconds);
-  const uint64_t max_bytes =
-      retention.max_bytes == 0 ? UINT64_MAX : retention.max_bytes / change_partition_count;
-  const PartitionPosition end = partition.get_end();
-  uint64_t& stride = strides_.at(command.partition);
-  while (command.position.segment < end.segment) {
-    stride = std::min(stride, end.segment - command.position.segment - 1);
+  auto& [stride, oldest] = searches_.at(command.partition);
+  if (oldest && oldest->first == command.position.segment &&
+      !is_expired(partition, oldest->second)) {
+    return true;
+  }
+  oldest.reset();
+  const uint64_t open_segment = partition.get_state().open_segment;
+  while (command.position.segment < open_segment && !oldest) {
+    stride = std::min(stride, open_segment - command.position.segment - 1);
     const uint64_t number = command.position.segment + stride;
     const auto segment = partition.load_segment(number, changes_.get_shard().get_rows());
     if (!segment) return false;
-    const SegmentHeader& header = segment->header;
-    if (header.last_append_time < min_append_time ||
-        end.offset_bytes - header.offset_bytes > max_bytes) {
+    if (is_expired(partition, segment->header)) {
       command.position = {number + 1, segment->get_end_offset()};
-      command.max_time_ms = header.max_time_ms;
+      command.max_time_ms = segment->header.max_time_ms;
       stride = (2 * stride) + 1;
     } else if (stride == 0) {
-      break;
+      oldest.emplace(number, segment->header);
     } else {
       stride /= 2;
     }

@@ -10,8 +10,6 @@
 namespace hivegraph::graph {
 namespace {
 
-// A segment that fills slowly is stored after this time, so that it can expire.
-constexpr Duration max_open_segment_age = 5s;
 // Segments expire whole, so a partition's share of the limit must hold several.
 constexpr uint64_t min_retained_segment_count = 8;
 // An outbox below this size is not the cause of a reactor's shortage of memory.
@@ -26,10 +24,20 @@ uint64_t get_segment_size_bytes(const ChangeRetention& retention) {
 }  // namespace
 
 ShardChanges::ShardChanges(kv::Shard& shard, const std::unique_ptr<LeaderContext>& context,
-                           std::shared_ptr<size_t> total_outbox_bytes)
-    : shard_(shard), context_(context), total_outbox_bytes_(std::move(total_outbox_bytes)) {}
+                           std::shared_ptr<ChangeTotals> totals)
+    : shard_(shard), context_(context), totals_(std::move(totals)) {}
 
-ShardChanges::~ShardChanges() { *total_outbox_bytes_ -= outbox_bytes_; }
+ShardChanges::~ShardChanges() {
+  totals_->outbox_bytes -= outbox_bytes_;
+  set_enabled(false);
+}
+
+void ShardChanges::set_enabled(bool is_enabled) {
+  totals_->recording_replica_count -= std::exchange(is_enabled_, is_enabled) ? 1 : 0;
+  totals_->recording_replica_count += is_enabled ? 1 : 0;
+}
+
+uint64_t ShardChanges::get_wall_time_ms() const { return context_->commit_clock.get_time_ms(); }
 
 void ShardChanges::advance_clock(uint64_t wall_time_ms) {
   // Commit times are positive, so that a resolved time can precede them.
@@ -106,19 +114,19 @@ void ShardChanges::record_write(const kv::KeyValueCommand& command) {
 void ShardChanges::add_record(const ChangeRecord& record) {
   const size_t size_bytes = source_.outbox.add_record(record);
   outbox_bytes_ += size_bytes;
-  *total_outbox_bytes_ += size_bytes;
+  totals_->outbox_bytes += size_bytes;
 }
 
 void ShardChanges::update_outbox_size() {
-  *total_outbox_bytes_ -= std::exchange(outbox_bytes_, source_.outbox.count_bytes());
-  *total_outbox_bytes_ += outbox_bytes_;
+  totals_->outbox_bytes -= std::exchange(outbox_bytes_, source_.outbox.count_bytes());
+  totals_->outbox_bytes += outbox_bytes_;
 }
 
 absl::Status ShardChanges::admit_write(bool is_removal) const {
   if (outbox_bytes_ < min_refusing_outbox_bytes) return absl::OkStatus();
   const ReactorContext& common = context_->common;
   const size_t limit_bytes = common.options.write_state_bytes / (is_removal ? 2 : 4);
-  if (*total_outbox_bytes_ * common.reactor_count < limit_bytes) return absl::OkStatus();
+  if (totals_->outbox_bytes * common.reactor_count < limit_bytes) return absl::OkStatus();
   return absl::ResourceExhaustedError(
       fmt::format("shard {} has {} bytes of changes that the change stream has not stored yet",
                   shard_.get_descriptor().id, outbox_bytes_));
@@ -148,7 +156,9 @@ void ShardChanges::record_loss(uint64_t loss_id) {
 void ShardChanges::adopt_retention(const ChangeRetention& retention) {
   if (retention <= source_.retention) return;
   if (std::exchange(source_.retention, retention).generation == retention.generation) return;
-  is_enabled_ = retention.is_enabled();
+  set_enabled(retention.is_enabled());
+  shipper_.reset();
+  keeper_.reset();
   // The clock starts again too, which ends the effect of a wall clock that was far ahead.
   source_ = {retention, source_.loss_id};
   if (intents_ != nullptr) {
@@ -211,11 +221,7 @@ void ShardChanges::apply_advance(const AdvanceCommand& command, storage::Mutatio
   update_outbox_size();
   source_.older_properties = std::exchange(source_.recent_properties, {});
   for (ChangePartition& partition : partitions_) {
-    const ChangePartition::State& state = partition.get_state();
-    if (!state.open_records.empty() &&
-        shard_.get_shard_time() - state.open_time >= max_open_segment_age) {
-      partition.close_segment(batch);
-    }
+    partition.advance_age(shard_.get_shard_time(), batch);
   }
   if (shipper_) shipper_->ship_queues();
 }
@@ -261,7 +267,7 @@ void ShardChanges::load_state(std::string_view bytes) {
   auto saved = decode_trusted<SavedState>(bytes);
   source_ = std::move(saved.source);
   for (ChangePartition::State& state : saved.partitions) partitions_.emplace_back(std::move(state));
-  is_enabled_ = source_.retention.is_enabled();
+  set_enabled(source_.retention.is_enabled());
   update_outbox_size();
 }
 
@@ -271,7 +277,7 @@ void ShardChanges::split(std::string_view key, kv::ChangeRecorder& right) {
   source_.recent_properties = source_.older_properties = {};
   other.source_ = {source_.retention, source_.loss_id, source_.last_version,
                    source_.outbox.split_at(key)};
-  other.is_enabled_ = is_enabled_;
+  other.set_enabled(is_enabled_);
   for (ChangePartition& partition : std::exchange(partitions_, {})) {
     const bool is_left = get_storage_range(partition.get_state().index).start < key;
     (is_left ? partitions_ : other.partitions_).push_back(std::move(partition));
@@ -307,8 +313,7 @@ void ShardChanges::stop_serving() {
 }
 
 void ShardChanges::update_leader_roles() {
-  const uint64_t generation = source_.retention.generation;
-  if (!is_serving_ || (shipper_ && shipper_->get_generation() != generation)) shipper_.reset();
+  if (!is_serving_) shipper_.reset();
   if (!is_serving_ || partitions_.empty()) keeper_.reset();
   if (!is_serving_) return;
   if (is_enabled_ && !shipper_) shipper_ = std::make_unique<ChangeShipper>(*this, context_->common);

@@ -19,15 +19,21 @@ class ChangeShipper;
 class PartitionKeeper;
 struct LeaderContext;
 
+// The totals of the replicas of one reactor.
+struct ChangeTotals {
+  size_t outbox_bytes = 0;
+  size_t recording_replica_count = 0;
+};
+
 // One replica's part in the change stream. Every shard of edges or keys is a source: it has a clock
 // and an outbox. A shard of edges also stores the partitions whose keys it contains.
 // See journal/change-stream.md.
 class ShardChanges final : public kv::ChangeRecorder {
  public:
   // `context` must have been set by the time that the
-  // replica serves. `total_outbox_bytes` is shared by the replicas of a reactor.
+  // replica serves.
   ShardChanges(kv::Shard& shard, const std::unique_ptr<LeaderContext>& context,
-               std::shared_ptr<size_t> total_outbox_bytes);
+               std::shared_ptr<ChangeTotals> totals);
   ~ShardChanges() override;
 
   // A shard of edges calls it first.
@@ -46,6 +52,7 @@ class ShardChanges final : public kv::ChangeRecorder {
   bool is_configuring() const { return configuration_count_ > 0; }
 
   bool needs_commit_time() const override { return is_enabled_ || is_configuring(); }
+  uint64_t get_wall_time_ms() const override;
   absl::Status admit_write(bool is_removal) const override;
   void record_write(const kv::KeyValueCommand& command) override;
   void record_loss(uint64_t loss_id) override;
@@ -105,6 +112,7 @@ class ShardChanges final : public kv::ChangeRecorder {
   std::string take_previous_properties(const EdgeId& edge, const kv::CommandFields& fields);
   void add_record(const ChangeRecord& record);
   void update_outbox_size();
+  void set_enabled(bool is_enabled);
 
   void adopt_retention(const ChangeRetention& retention);
   // Empties the outbox, and starts the partitions of the shard that do not record yet.
@@ -129,7 +137,7 @@ class ShardChanges final : public kv::ChangeRecorder {
   kv::Shard& shard_;
   IntentTable* intents_ = nullptr;
   const std::unique_ptr<LeaderContext>& context_;
-  std::shared_ptr<size_t> total_outbox_bytes_;
+  std::shared_ptr<ChangeTotals> totals_;
   size_t outbox_bytes_ = 0;
   std::shared_ptr<const std::string> origin_details_;  // The last that held only an origin.
 

@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "base/mix_bits.h"
+#include "graph/changes/change_service.h"
 #include "graph/service/bulk_pacer.h"
 #include "graph/service/degree_reader.h"
 #include "graph/service/edge_reader.h"
@@ -130,6 +131,8 @@ class ReactorService final : public GraphService {
         key, view_bytes(WriteHeader{.step = WriteStep::EndRepair, .version = loss_id}),
         {kv::RequestKind::Write, kv::Priority::Bulk, deadline}, std::move(on_reply));
   }
+
+  ChangeService& get_changes() override { return changes_; }
 
   void claim_type(EdgeType type, std::string_view name, MonotonicTime deadline,
                   ResultCallback<bool> on_done) override {
@@ -377,6 +380,7 @@ class ReactorService final : public GraphService {
   }
 
   ReactorContext& context_;
+  ChangeService changes_{context_};
   EdgeWriter writer_;
   BulkPacer bulk_pacer_;
   Fetcher fetcher_;

@@ -41,7 +41,7 @@ GraphStateMachine::GraphStateMachine(kv::Shard& shard, const GraphOptions& optio
              .options = options,
              .intents = IntentTable({memory, &memory->intents}),
              .outcomes = OutcomeTable({memory, &memory->outcomes}),
-             .changes = ShardChanges(shard, context, {memory, &memory->outbox_bytes})},
+             .changes = ShardChanges(shard, context, {memory, &memory->changes})},
       split_policy_(state_),
       context_(context) {
   state_.changes.set_intents(state_.intents);

@@ -4,6 +4,7 @@
 
 #include <memory>
 
+#include "graph/changes/commit_clock.h"
 #include "graph/object_pool.h"
 #include "graph/rate_meter.h"
 #include "graph/reactor_context.h"
@@ -46,11 +47,15 @@ struct StepRequest {
 // What the shard leaders of one reactor share.
 struct LeaderContext {
   LeaderContext(ReactorContext& context, const ReactorMemory& reactor_memory)
-      : common(context), memory(reactor_memory), stalls(context) {}
+      : common(context),
+        memory(reactor_memory),
+        stalls(context),
+        commit_clock(context, memory.changes.recording_replica_count) {}
 
   ReactorContext& common;
   const ReactorMemory& memory;  // Of all replicas of the reactor.
   StallTracker stalls;
+  CommitClock commit_clock;
   size_t expired_intent_count = 0;  // Of all replicas, at the last count.
   MonotonicTime next_intent_count_time;
   RateMeter fetch_rates;  // Of hot lists.

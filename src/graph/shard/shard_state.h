@@ -31,7 +31,7 @@ struct LegacyCommandProgress {
 struct ReactorMemory {
   ObjectPool<Intent> intents;
   OutcomeMemory outcomes;
-  size_t outbox_bytes = 0;
+  ChangeTotals changes;
 };
 
 // The state of one replica that its components share.

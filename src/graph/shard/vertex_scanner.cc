@@ -51,6 +51,11 @@ void VertexScanner::scan_prefixes(const VertexScanRequest& request, const kv::Re
                                                         : is_list_start<SectionKind::Reverse>,
       .responder = responder,
       .deadline = deadline};
+  // The next page starts behind the rows of a partition of the change stream, which can be large.
+  for (const ChangePartition& partition : state_.changes.get_partitions()) {
+    const std::string start_key = get_storage_range(partition.get_state().index).start;
+    if (options.range.contains(start_key)) options.range.end = start_key;
+  }
   state_.shard.scan_keys(std::move(options), [=, this](const kv::ScanResult& result) {
     // The scan can have missed a list whose only link had a removal that has aborted since.
     if (state_.undone_removal_count != undone_removal_count)

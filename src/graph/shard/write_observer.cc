@@ -128,7 +128,7 @@ bool WriteObserver::observe_properties(const EdgeId& edge) {
 
 void WriteObserver::propose_begin(std::string_view command, const kv::Responder& responder) {
   if (state_.changes.needs_commit_time()) {
-    command = add_proposal_fields(command, kv::get_wall_time_ms(state_.shard.get_reactor()),
+    command = add_proposal_fields(command, state_.changes.get_wall_time_ms(),
                                   std::exchange(previous_properties_, {}));
   }
   const kv::ProposalNumber proposal = state_.shard.propose_command(command, &responder);

@@ -46,8 +46,9 @@ class TestEndpoint final : public rpc::Endpoint {
     message_handlers_[type] = std::move(handler);
   }
 
-  void call(rpc::Address destination, rpc::MessageType, std::string_view request, Duration timeout,
-            rpc::Channel, Callback<absl::StatusOr<std::string_view>> on_response) override {
+  void call(rpc::Address destination, rpc::MessageType type, std::string_view request,
+            Duration timeout, rpc::Channel,
+            Callback<absl::StatusOr<std::string_view>> on_response) override {
     const auto complete = [pending = std::make_shared<decltype(on_response)>(
                                std::move(on_response))](const absl::StatusOr<std::string>& result) {
       if (*pending) std::exchange(*pending, nullptr)(absl::StatusOr<std::string_view>(result));
@@ -57,16 +58,16 @@ class TestEndpoint final : public rpc::Endpoint {
     if (network_.drops_calls) return;
     deliver_later([=, this, request = std::string(request)] {
       network_.endpoints.at(destination.node)
-          ->call_handler_(address_, request, [=, this](const auto& result) {
+          ->call_handlers_.at(type)(address_, request, [=, this](const auto& result) {
             deliver_later([=] { complete(result); });
           });
     });
   }
 
   void set_call_handler(
-      rpc::MessageType,
+      rpc::MessageType type,
       Callback<rpc::Address, std::string_view, rpc::CallResponder> handler) override {
-    call_handler_ = std::move(handler);
+    call_handlers_[type] = std::move(handler);
   }
 
   bool is_peer_down(NodeId) override { return false; }
@@ -91,7 +92,8 @@ class TestEndpoint final : public rpc::Endpoint {
   TestNetwork& network_;
   rpc::Address address_;
   std::map<rpc::MessageType, Callback<rpc::Address, std::string_view>> message_handlers_;
-  Callback<rpc::Address, std::string_view, rpc::CallResponder> call_handler_;
+  std::map<rpc::MessageType, Callback<rpc::Address, std::string_view, rpc::CallResponder>>
+      call_handlers_;
 };
 
 }  // namespace hivegraph::graph

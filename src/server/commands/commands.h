@@ -28,6 +28,9 @@ HandlerFunction list_losses, list_key_value_losses, get_integrity, end_repair;
 HandlerFunction merge_lists, intersect_lists;
 // key_value_commands.cc
 HandlerFunction get_value, put_value, delete_value, swap_value, scan_values;
+// change_commands.cc
+HandlerFunction set_change_retention, describe_changes, create_change_cursors, read_changes,
+    record_purge;
 // session_commands.cc
 HandlerFunction negotiate_protocol, authenticate_session, answer_ping, echo_message, quit_session,
     get_time, get_info, configure_client, select_database, get_config;

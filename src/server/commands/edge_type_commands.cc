@@ -1,10 +1,23 @@
 #include "cluster/name_registry.h"
+#include "graph/changes/change_service.h"
+#include "server/commands/client_deadline.h"
 #include "server/commands/cluster_change.h"
 #include "server/commands/commands.h"
 #include "server/services.h"
 
 namespace hivegraph::server {
 namespace {
+
+// Adds the type to the change stream, and calls `on_recorded` unless that fails `request`.
+void record_type(Request& request, const std::string& name, Callback<> on_recorded) {
+  const auto options = ClientDeadline().limit_request(request);
+  if (!options) return;
+  request.get_services().graph.get_changes().record_type(
+      name, *options,
+      [&request, on_recorded = std::move(on_recorded)](const absl::Status& status) mutable {
+        status.ok() ? on_recorded() : request.complete_with_status(status);
+      });
+}
 
 // Creates the type with the first ID from `id` on that neither the registry nor a shard has given
 // to another name.
@@ -14,8 +27,11 @@ void create_with_free_id(Request& request, const std::string& name, cluster::Nam
   const auto on_claimed = [&request, name, id](const absl::StatusOr<bool>& is_claimed) {
     if (!is_claimed.ok()) return request.complete_with_status(is_claimed.status());
     if (!*is_claimed) return create_with_free_id(request, name, cluster::get_next_hashed_id(id));
-    request.get_services().get_administration().create_name_with_id(
-        name, id, request.make_status_completion());
+    // The record comes first, so that a failure in between cannot leave a type without one.
+    record_type(request, name, [&request, name, id] {
+      request.get_services().get_administration().create_name_with_id(
+          name, id, request.make_status_completion());
+    });
   };
   request.get_services().graph.claim_type(graph::EdgeType{id}, name, request.get_deadline(),
                                           on_claimed);
@@ -23,9 +39,12 @@ void create_with_free_id(Request& request, const std::string& name, cluster::Nam
 
 // No shard knows the names of the types whose IDs are indexes, so only an operator can supply one.
 void create_with_index(Request& request, const std::string& name, cluster::NameId index) {
-  const auto on_created = [&request, name, index](const absl::Status& status) {
+  const bool is_new = !request.get_services().get_view().find_name(name);
+  const auto on_created = [&request, name, index, is_new](const absl::Status& status) {
     if (!status.ok() || request.get_services().get_view().find_name(name) == index) {
-      return request.complete_with_status(status);
+      if (!status.ok() || !is_new) return request.complete_with_status(status);
+      return record_type(request, name,
+                         [&request] { request.complete_with_status(absl::OkStatus()); });
     }
     request.fail(ErrorKind::Invalid,
                  fmt::format("type '{}' exists, and its ID is not INDEX {}", name, index));

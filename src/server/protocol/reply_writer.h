@@ -54,11 +54,12 @@ enum class ErrorKind : uint8_t {
   NoProtocol,
   Full,
   Rejected,
+  Expired,
 };
 
-inline constexpr auto error_prefixes =
-    std::to_array<std::string_view>({"ERR", "UNAVAILABLE", "OVERLOADED", "INDETERMINATE", "NOAUTH",
-                                     "WRONGPASS", "NOPERM", "NOPROTO", "FULL", "REJECTED"});
+inline constexpr auto error_prefixes = std::to_array<std::string_view>(
+    {"ERR", "UNAVAILABLE", "OVERLOADED", "INDETERMINATE", "NOAUTH", "WRONGPASS", "NOPERM",
+     "NOPROTO", "FULL", "REJECTED", "EXPIRED"});
 
 ErrorKind get_error_kind(const absl::Status& status);
 

@@ -49,6 +49,8 @@ class History {
  public:
   void add_operation(const Operation& operation) { operations_.push_back(operation); }
 
+  const std::vector<Operation>& get_operations() const { return operations_; }
+
   // Adds `operation` with the interval of `outcome`, unless that says that it was not applied.
   template <typename Outcome>
   void record_outcome(const Outcome& outcome, Operation operation) {

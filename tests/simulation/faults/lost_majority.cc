@@ -200,6 +200,7 @@ Task<> recover_from_lost_majority(SimulatedCluster& cluster, Workload& workload,
   co_await cluster.sleep_for({5s, 8s});
 
   cluster.set_repair_due(true);
+  const Duration recovery_time = cluster.get_elapsed_time();
   workload.get_resp().begin_forced_recovery();
   const Shards recovered_shards = co_await recover_shards(cluster, std::move(lost_node_ids));
   co_await workload.wait_until_idle();
@@ -222,6 +223,7 @@ Task<> recover_from_lost_majority(SimulatedCluster& cluster, Workload& workload,
   co_await finish_repair(cluster);
   cluster.set_repair_due(false);
   co_await erase_data(cluster, workload, std::move(removed_edges));
+  co_await workload.get_changes().restart_after_recovery(recovered_shards, recovery_time);
   co_await workload.generate_load(500ms);
   log_info("the old majority returns");
   count_event<"returns of an old majority">();

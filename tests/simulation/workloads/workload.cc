@@ -38,6 +38,8 @@ Task<> Workload::generate_load(Duration duration) {
 Task<> Workload::generate_burst(uint64_t operation_count) {
   for (; operation_count > 0; --operation_count) {
     start_operation(run_operation());
+    if (changes_.is_started() && cluster_.draw_boolean(0.15))
+      start_operation(changes_.run_operation());
     co_await cluster_.sleep_for({0ms, draw_choice<Duration>(cluster_, {0ms, 2ms})});
   }
 }

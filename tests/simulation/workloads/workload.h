@@ -1,5 +1,6 @@
 #pragma once
 
+#include "simulation/workloads/change_workload.h"
 #include "simulation/workloads/graph_model.h"
 #include "simulation/workloads/key_value_workload.h"
 #include "simulation/workloads/resp_workload.h"
@@ -20,6 +21,7 @@ class Workload {
   GraphModel& get_graph() { return graph_; }
   KeyValueWorkload& get_key_value() { return key_value_; }
   RespWorkload& get_resp() { return resp_; }
+  ChangeWorkload& get_changes() { return changes_; }
 
   Task<> load_graph();
   // Removes all edges in the background. Most sub-partitions then stay empty for long enough to be
@@ -44,6 +46,7 @@ class Workload {
   GraphModel graph_;
   KeyValueWorkload key_value_;
   RespWorkload resp_;
+  ChangeWorkload changes_{cluster_, graph_, key_value_};
   bool scans_vertices_;
   bool has_conditional_writes_;
   size_t pending_operation_count_ = 0;

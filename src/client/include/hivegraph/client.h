@@ -46,6 +46,9 @@ struct ClientOptions {
   // Without a DEADLINE, a write that the client has given up can still be applied later. Turn it
   // off only for a server that lacks the option, such as release 0.1.
   bool sends_deadlines = true;
+  // Sent with CLIENT SETNAME unless it is empty. It is the origin of the writes in the change
+  // stream.
+  std::string name;
 };
 
 // A command's name and arguments.

@@ -19,6 +19,7 @@ enum class ErrorCode : uint8_t {
   Protocol,        // The reply is not RESP or has an unexpected shape.
   Full,            // FULL. Not applied.
   Rejected,        // REJECTED: a condition of the write is false. Not applied.
+  Expired,         // EXPIRED: the change stream no longer has what a cursor needs.
 };
 
 // Classifies an error reply by its prefix.
