@@ -93,7 +93,8 @@ class ShardRows final : public storage::RowReader {
   std::optional<std::vector<KeySample>> sample_keys(RowFamily family, const KeyBounds& bounds,
                                                     size_t max_count);
   // Returns a key that about halves ShardSize::row_bytes, or an empty one if none divides the rows.
-  std::optional<std::string> find_median_key();
+  // It is one of about `sample_count` samples. With fewer than 4, it reads no page.
+  std::optional<std::string> find_median_key(uint64_t sample_count = 64);
 
   // A key that a read is about to start at, or that a batch is about to change.
   struct KeyHint {

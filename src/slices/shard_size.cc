@@ -8,8 +8,6 @@ namespace {
 // A link with random IDs takes about this much with its share of prefixes and indexes. Counting
 // stored bytes instead would give a shard of dense IDs twice the rows, and so twice the requests.
 constexpr uint64_t packed_row_bytes = 16;
-// The median is one of about this many samples.
-constexpr uint64_t median_sample_count = 64;
 
 struct SliceSize {
   uint64_t row_bytes;
@@ -58,15 +56,15 @@ void ShardRows::request_rewrites() {
   }
 }
 
-std::optional<std::string> ShardRows::find_median_key() {
+std::optional<std::string> ShardRows::find_median_key(uint64_t sample_count) {
   // Each sample has the size of the rows of its family from its key to the next sample.
   std::vector<std::pair<std::string, uint64_t>> samples;
   const uint64_t total_bytes = estimate_size().row_bytes;
   for (const RowFamily family : row_families) {
     for (const auto& slice : slices_[family]) {
       const uint64_t slice_bytes = estimate_slice_size(*slice).row_bytes;
-      // Only slices with a large share are read, so the pages of all attempts fit in any cache.
-      const uint64_t max_count = median_sample_count * slice_bytes / (total_bytes + 1);
+      // Only slices with a large share are read.
+      const uint64_t max_count = sample_count * slice_bytes / (total_bytes + 1);
       std::optional<std::vector<KeySample>> keys(std::in_place);
       if (max_count >= 4) keys = sample_keys(family, slice->get_bounds(), max_count);
       if (!keys) return std::nullopt;

@@ -6,8 +6,7 @@ namespace hivegraph::kv {
 namespace {
 
 constexpr Duration load_window = 1s;
-// With very little memory, the sampled pages may never be cached together.
-constexpr Duration median_timeout = 10s;
+constexpr uint64_t max_median_sample_count = 64;
 constexpr size_t max_sampled_key_count = 64;
 // An estimate reads the counters of every slice, which is too slow for each entry.
 constexpr Duration size_check_interval = 50ms;
@@ -129,12 +128,14 @@ Task<absl::Status> SplitController::split_shard(std::string key) {
   co_return co_await split_at(replica_.get_state_machine().choose_split_key(key));
 }
 
+// Large pages may never be cached together, and other large reads wait while this one keeps trying.
+// So once it has missed more often than its samples can explain, it takes fewer.
 Task<std::string> SplitController::find_median_key() {
-  const MonotonicTime deadline = replica_.get_reactor().get_time() + median_timeout;
-  while (true) {
-    const std::optional<std::string> key = replica_.find_rows()->find_median_key();
-    if (key || replica_.get_reactor().get_time() >= deadline) co_return key.value_or("");
-    co_await runner_.wait_for_load();
+  for (uint64_t sample_count = max_median_sample_count;; sample_count /= 2) {
+    for (uint64_t miss_count = 0; miss_count <= 2 * sample_count; ++miss_count) {
+      if (auto key = replica_.find_rows()->find_median_key(sample_count)) co_return *std::move(key);
+      co_await runner_.wait_for_load();
+    }
   }
 }
 
