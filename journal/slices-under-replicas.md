@@ -31,6 +31,9 @@ that joined them, and replaced the write-back cache, RocksDB and the page engine
   memory in deltas, which took 4.6% of the CPU on tmpfs.
 - **An import kept 797 MB of delta files for 91 MB of deltas.** Resaves yielded to urgent rewrites, and an import's rewrites
   are always urgent. Up to eight resaves now precede each one.
+- **A follower reported healthy with damaged delta files.** It reads them only for a rewrite or a scrub, whereas the old engine read its
+  change files at every start. Damaging each node in turn therefore lost shards. A start now verifies all chunks and page
+  tables. It waits for that only 0.5 s, because a reactor can have over 1 GB of deltas.
 
 ## Where the time goes
 

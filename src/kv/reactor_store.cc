@@ -3,6 +3,7 @@
 #include "base/codec.h"
 #include "base/logging.h"
 #include "kv/persistence/replica_export.h"
+#include "kv/persistence/startup_verifier.h"
 #include "kv/rebalancing/leader.h"
 
 namespace hivegraph::kv {
@@ -10,6 +11,8 @@ namespace {
 
 constexpr Duration poll_interval = 5ms;
 constexpr Duration replay_poll_interval = 1ms;
+// A larger store verifies the rest of its deltas while it serves.
+constexpr Duration max_verification_delay = 500ms;
 constexpr Duration drain_timeout = 2s;
 
 bool is_needed_for_election(raft::MessageKind kind) {
@@ -111,7 +114,13 @@ Task<> ReactorStore::replay_offline() {
 
 // Apply reads no row, so even a replica whose rows are damaged replays its whole log first.
 Task<> ReactorStore::start_replicas() {
+  const MonotonicTime verification_deadline = get_time() + max_verification_delay;
+  const auto is_verified = std::make_shared<bool>(false);
+  spawn_task(verify_recovered_slices(context_, replicas_), [is_verified] { *is_verified = true; });
   co_await wait_for_replay();
+  while (!*is_verified && get_time() < verification_deadline) {
+    co_await sleep_for(context_.reactor, replay_poll_interval);
+  }
   log_debug("reactor {} has replayed its log", context_.reactor.get_index());
   for (auto& [shard, record] : std::exchange(unclaimed_records_, {})) {
     if (record.raft.commit_index != 0) {

@@ -71,6 +71,24 @@ TEST_F(RolledBackFilesTest, RefusesAGapBetweenTheManifestAndTheLog) {
   EXPECT_NE(status.message().find("gap"), std::string::npos) << status;
 }
 
+TEST_F(NodeStoreTest, RestartedFollowerFindsDamagedDeltasWithoutARead) {
+  start_cluster();
+  put_rows(100);
+  simulation_.run_for(2 * options_.checkpoint_interval);
+  nodes_[2].reset();
+  simulation::DiskImage image = machines_[2]->disk.copy_image();
+  for (auto& [path, inode] : image) {
+    if (path.ends_with(".deltas")) inode.content.at(100) ^= 1;
+  }
+  machines_[2]->disk.restore_image(image, simulation::RestoreLevel::Block);
+  start_node(2);
+  simulation_.run_for(100ms);
+  EXPECT_EQ(get_statistics(2).detected_damage_count, 1U);
+  simulation_.run_for(2s);
+  EXPECT_EQ(get_statistics(2).installed_snapshot_count, 1U);
+  expect_admin_success({.operation = AdminOperation::CompareReplicas});
+}
+
 TEST_F(NodeStoreTest, RecoversSplitsAndMergesFromLogAfterPowerLoss) {
   start_cluster();
   put_rows(30);

@@ -93,10 +93,10 @@ class DamagedReplicaTest : public NodeStoreTest {
 TEST_F(DamagedReplicaTest, ScanOfDamagedLeaderCostsOneReplica) {
   split_and_overwrite_rows();
   nodes_[0].reset();
-  corrupt_row(0);
   options_.slice_store.prefetches_pages = false;
   start_node(0);
   simulation_.run_for(3s);
+  corrupt_row(0);  // The start would have found it.
   for (const std::string_view key : {"k", "km"}) {
     expect_admin_success({.operation = AdminOperation::TransferLeader, .nodes = {get_node_id(0)}},
                          key);
