@@ -262,6 +262,29 @@ def test_partitions_get_their_own_shards_and_survive_a_restart(start_cluster) ->
     assert cluster.run_json("verify")["forward_link_count"] == 40
 
 
+def test_growing_partition_is_cut_out_and_frees_its_disk_space(start_cluster) -> None:
+    cluster = start_cluster(server_arguments=["--split-size-mib=4"])
+    client = cluster.connect()
+    client.execute_command("CHANGES.RETAIN", 3600)
+    consumer = open_consumer(client)
+    for index in range(400):
+        client.execute_command("EDGE.ADD", "follow", 1, 2, "PROPS", bytes([index % 2]) * 60_000)
+
+    def has_partition_shard() -> bool:
+        bounds = [(shard["start"], shard["end"]) for shard in cluster.run_json("shard", "list")]
+        return any(start.endswith("ffff03") and end == start[:-1] + "4" for start, end in bounds)
+
+    def get_disk_bytes() -> int:
+        return client.info()["engine_disk_bytes"]
+
+    wait_until(has_partition_shard, "the partition has its own shard")
+    assert len(consumer.read_until_now(client)) == 400
+    assert cluster.run_json("verify")["forward_link_count"] == 1
+    wait_until(lambda: get_disk_bytes() > 30e6, "the partition is saved")
+    client.execute_command("CHANGES.RETAIN", 1)
+    wait_until(lambda: get_disk_bytes() < 10e6, "the partition's files are deleted", 90)
+
+
 def test_cursor_does_not_cross_a_recovery(cluster: Cluster) -> None:
     client = cluster.connect()
     client.execute_command("CHANGES.RETAIN", 3600)

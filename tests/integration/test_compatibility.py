@@ -5,6 +5,7 @@ import json
 import shutil
 
 import pytest
+from change_stream import open_consumer
 from edge_files import HUB_ID, export_edges
 from harness import scan_list, wait_until
 from release_fixture import FIXTURE_DIRECTORY, Contents, is_hub_split
@@ -55,6 +56,25 @@ def read_contents(cluster):
         {edge_type: export_edges(cluster, edge_type) for edge_type in edge_types},
         dict(zip(rows[::2], rows[1::2], strict=True)),
     ).to_json()
+
+
+def test_converted_cluster_records_changes(copy_cluster):
+    cluster = copy_cluster()
+    cluster.start()
+    cluster.wait_until_healthy()
+    cluster.run("verify", "--repair")  # The directory is a copy.
+    client = cluster.connect()
+    client.execute_command("CHANGES.RETAIN", 60)
+    consumer = open_consumer(client, "ALL")
+    client.execute_command("EDGE.ADD", "follow", 7, HUB_ID, "PROPS", "new")
+    client.execute_command("EDGE.REMOVE", "follow", 7, HUB_ID)
+    client.execute_command("KV.PUT", "recorded", "value")
+    changes = consumer.read_until_now(client)
+    assert sorted((change.operation, change.previous_properties) for change in changes) == [
+        ("add", b""),
+        ("put", b""),
+        ("remove", b"new"),
+    ]
 
 
 @pytest.mark.parametrize("thread_count", [2, 3])
