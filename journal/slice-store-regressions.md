@@ -5,7 +5,7 @@
 The slice store passed its own model tests and the simulator. The fault and integration tests hold what the earlier
 engines had to learn, so each test that named a table, a change file or a compaction was aimed at bases, deltas and manifests
 before the server first ran on slices. The quick fault tests passed at once, and no test found a wrong answer or a lost write.
-They found six regressions in availability, memory and bounded work.
+They found seven regressions in availability, memory and bounded work.
 
 ## Findings
 
@@ -18,6 +18,7 @@ Figures are single runs on a heavily shared machine.
 | With all keys on one of two reactors, a node of 256 MiB cached 90 MiB. | Each store was capped at an equal share. | One store can take up to eight initial shares. | 160 MiB |
 | Degrees of a list under a bulk load blocked a reactor for 1.8 to 3.5 s. | Only scans folded pages, so each count merged all new rows. | Counts fold too. | Under the test's 1 s |
 | After 300,000 deletions, successive scans of 10 keys took 92, 57, 36 and 22 ms. | A scan folded one page for each 192 merged deltas, which was every second page. | An emptied page is folded at once. | 72 ms, then 0.3 ms |
+| 4,000 requests for 1,024 cursors of a hub blocked a reactor for 30 s, and none succeeded. | Each sample scanned its page from the start, and each missing page repeated all earlier samples. | One pass for each page, and only fences in a range of 64 pages or more. | The test's 1,000 succeed. |
 | Damage to one copy in `layout` stayed until a start met damage in the other. | Only a start read or wrote the file. | Each scrub pass replaces it and the manifests. | |
 
 A wrong guess: the pause alone, before the other two changes, left the replay at 232 MiB. The store's own accounting

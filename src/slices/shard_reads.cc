@@ -16,6 +16,9 @@ constexpr size_t max_count_load_page_count = 64;
 // One call of a count resolves this many cached pages, and then yields as if it had missed.
 constexpr size_t max_resolved_page_count = 256;
 
+// A range of this many pages is sampled only at their fences, however many samples are requested.
+constexpr uint64_t min_fence_sampled_page_count = 64;
+
 // Reads that merge at least this many deltas of a page accumulate work, and the one that passes the
 // limit folds its page. A fold costs about as much as that work. The first fold pins an image in
 // memory, so it needs more deltas.
@@ -104,20 +107,34 @@ class SuffixWriter final : public RowSink {
   ByteBuffer& output_;
 };
 
-// Finds the key that `rank` rows precede.
+// Samples the keys of a page that have the given ranks, in one pass.
 class KeyPicker final : public RowSink {
  public:
-  explicit KeyPicker(size_t rank) : remaining_count_(rank + 1) {}
+  // `ranks` ascend, and the page's first row has `first_rank`.
+  KeyPicker(uint64_t first_rank, std::span<const uint64_t> ranks, std::vector<KeySample>& samples)
+      : next_rank_(first_rank), ranks_(ranks), samples_(samples) {}
 
   bool add_row(std::string_view key, std::string_view /*value*/) override {
-    if (--remaining_count_ == 0) key_ = key;
-    return remaining_count_ > 0;
+    if (next_rank_++ == ranks_.front()) pick_key(key);
+    return !ranks_.empty();
   }
-  std::optional<std::string> take_key() { return std::move(key_); }
+  bool add_packed_rows(PackedPrefix prefix, std::span<const PackedSuffix> suffixes) override {
+    const uint64_t first_rank = std::exchange(next_rank_, next_rank_ + suffixes.size());
+    while (!ranks_.empty() && ranks_.front() < next_rank_) {
+      pick_key(PackedKeyBytes(prefix, suffixes[ranks_.front() - first_rank]).view());
+    }
+    return !ranks_.empty();
+  }
 
  private:
-  size_t remaining_count_;
-  std::optional<std::string> key_;
+  void pick_key(std::string_view key) {
+    samples_.push_back({std::string(key), ranks_.front()});
+    ranks_ = ranks_.subspan(1);
+  }
+
+  uint64_t next_rank_;
+  std::span<const uint64_t> ranks_;
+  std::vector<KeySample>& samples_;
 };
 
 // Returns nullopt if the page must be loaded, and null if its stored rows are not needed.
@@ -488,27 +505,30 @@ std::optional<std::vector<KeySample>> ShardRows::sample_keys(RowFamily family,
   std::vector<KeySample> samples;
   uint64_t part = 1;
   uint64_t preceding_count = 0;
+  std::vector<uint64_t> ranks;
   const auto sample_span = [&](const PageSpan& span) {
     for (uint32_t page = span.first_page; page <= span.last_page; ++page) {
       const bool is_edge = page == span.first_page || page == span.last_page;
       // The estimate has just read the edge pages.
       const uint64_t count =
           is_edge ? count_page_rows(span, page).value_or(0) : span.open.index.get_row_count(page);
+      ranks.clear();
       for (; part < part_count && *total * part / part_count < preceding_count + count; ++part) {
-        if (!is_edge && count * 4 * part_count <= *total) {
-          samples.push_back({std::string(span.open.table.get_fence(page)), preceding_count});
-          continue;
-        }
-        const std::optional<const char*> base_page = find_base_page(span.open, page);
-        if (!base_page) {
-          begin_page_miss();
-          loader_.request_page(span.slice.open, page, /*should_cache=*/true);
-          return ScanEnd::Missed;
-        }
-        const uint64_t rank = *total * part / part_count;
-        KeyPicker picker(rank - preceding_count);
+        ranks.push_back(*total * part / part_count);
+      }
+      if (ranks.empty()) {
+        preceding_count += count;
+        continue;
+      }
+      if (!is_edge && count * std::min(4 * part_count, min_fence_sampled_page_count) <= *total) {
+        samples.push_back({std::string(span.open.table.get_fence(page)), preceding_count});
+      } else if (const std::optional<const char*> base_page = find_base_page(span.open, page)) {
+        KeyPicker picker(preceding_count, ranks, samples);
         span.open.index.scan_page(page, *base_page, span.bounds, KeyOrder::Ascending, picker);
-        if (auto key = picker.take_key()) samples.push_back({*std::move(key), rank});
+      } else {
+        begin_page_miss();
+        loader_.request_page(span.slice.open, page, /*should_cache=*/true);
+        return ScanEnd::Missed;
       }
       preceding_count += count;
     }
