@@ -92,6 +92,22 @@ def test_slots_nodes_and_shards_agree(shared_cluster):
     assert expected_lines <= set(execute("CLUSTER", "INFO").split())
 
 
+def test_slots_of_all_reactors_agree_after_a_transfer_without_requests(cluster):
+    cluster.wait_until_healthy()
+    shards = cluster.run_json("shard", "list")
+    shard = [shard for shard in shards if shard["start"].startswith(b"g".hex())][-1]
+    target = next(node for node in cluster.nodes if node.address != shard["leader"])
+    cluster.run("shard", "transfer-leader", shard["id"], "--to", target.address)
+    clients = [
+        connect_without_parsers(node, single_connection_client=True) for node in cluster.nodes * 2
+    ]
+    wait_until(
+        lambda: len({str(client.execute_command("CLUSTER", "SLOTS")) for client in clients}) == 1,
+        "all reactors report the same slots",
+        20,
+    )
+
+
 @pytest.mark.parametrize("fault", ["kill", "pause"])
 def test_slots_leave_a_failed_node(start_cluster, fault):
     cluster = start_cluster(5, thread_count=1, memory_mib=128)

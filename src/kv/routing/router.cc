@@ -251,7 +251,18 @@ void Router::refresh_route(const Route& route) {
     MonotonicTime& next_time = next_refresh_times_[leader];
     if (reactor_.get_time() < next_time) return;
     next_time = reactor_.get_time() + min_refresh_interval;
+    // A live leader can have transferred any of its shards, so all routes also take turns.
+    const Route* next_route = routes_.find_route(next_refresh_key_);
+    if (next_route == nullptr) next_route = &route;
+    next_refresh_key_ = next_route->descriptor.range.end;
+    if (next_route != &route) query_route(*next_route);
   }
+  query_route(route);
+}
+
+void Router::query_route(const Route& route) {
+  const NodeId leader = route.get_probable_leader();
+  const bool is_leader_down = endpoint_.is_peer_down(leader);
   for (const raft::Member& member : route.descriptor.configuration.members) {
     const NodeId node = member.peer.node;
     if (is_leader_down || (is_direct_peer(node) && (node == leader || !is_direct_peer(leader)))) {

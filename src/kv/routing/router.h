@@ -63,6 +63,7 @@ class Router {
     check_cluster_time_ = std::move(check);
   }
   // Starts to correct `route` if its leader is down, for a caller that sends it no request.
+  // Repeated calls also correct the routes whose leaders have changed, a few in each second.
   void refresh_route(const Route& route);
   const RouteTable& get_routes() const { return routes_; }
   EpochProber& get_epoch_prober() { return epoch_prober_; }
@@ -155,6 +156,7 @@ class Router {
   RouterSample sample_requests() const;
   void abandon_old_reads();
   void update_limiter();
+  void query_route(const Route& route);
 
   Reactor& reactor_;
   rpc::Endpoint& endpoint_;
@@ -166,6 +168,7 @@ class Router {
   absl::btree_set<ShardId> queried_shards_;  // By verify_leader(), until the following time.
   MonotonicTime query_interval_end_time_;
   absl::btree_map<NodeId, MonotonicTime> next_refresh_times_;  // By leader.
+  std::string next_refresh_key_;
   LeaderFinder leader_finder_;
   EpochProber epoch_prober_;
   EpochProber::ReleaseHandler on_reply_released_;
