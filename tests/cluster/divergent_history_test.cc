@@ -198,6 +198,9 @@ TEST_F(DivergentHistoryTest, ReplicaThatWasRebuiltElsewhereIsSavedBeforeItsRemov
 TEST_F(DivergentHistoryTest, UnconfirmedEntriesAreSavedBeforeTheirReplicaIsRemoved) {
   roll_back_one_of_two_holders(/*crash_delay=*/0s);
   expect_saved_write_after_repair();
+  // Crashes alone also leave such entries, and must not make the cluster need an operator.
+  EXPECT_GT(get_status().nodes[0].superseded_log_tail_count, 0);
+  EXPECT_EQ(get_status().nodes[0].superseded_history_count, 0);
 }
 
 TEST_F(DivergentHistoryTest, NodesThatStartTogetherKeepAWriteThatOnlyOneOfThemHolds) {

@@ -152,18 +152,23 @@ Task<std::optional<ShardDescriptor>> ReplicaCollector::read_descriptor(std::stri
                        std::move(on_done));
   });
   if (!status.ok()) co_return std::nullopt;
-  const auto compare_history = [this](Replica& replica, const raft::TermHistory& history) {
-    replacer_.compare_history(replica, history);
-    if (replica.get_raft().would_discard_unconfirmed_command(history)) replica.mark_divergent();
-  };
   // A removed replica receives no Append that could reveal a conflict.
   const ShardDescriptor& descriptor = status->route.descriptor;
   Replica* replica = replicas_.find_replica(descriptor.id);
   if (replica && !has_member(descriptor.configuration, {replica->get_name().replica, node_})) {
-    compare_history(*replica, status->history);
+    // A crash of a majority also leaves such entries, so they alone are kept. The next check goes
+    // on.
+    if (replica->get_raft().would_discard_unconfirmed_command(status->history) &&
+        !replica->ensure_uncommitted_entries_saved()) {
+      co_return std::nullopt;
+    }
+    replacer_.compare_history(*replica, status->history);
   }
   for (const auto& [shard, history] : status->merged_histories) {
-    if (Replica* merged = replicas_.find_replica(shard)) compare_history(*merged, history);
+    Replica* merged = replicas_.find_replica(shard);
+    if (!merged) continue;
+    replacer_.compare_history(*merged, history);
+    if (merged->get_raft().would_discard_unconfirmed_command(history)) merged->mark_divergent();
   }
   co_return descriptor;
 }

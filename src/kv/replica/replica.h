@@ -172,6 +172,8 @@ class Replica final : public Shard, private EntryApplier::Owner {
   void wake_reads() override;
   void scan_keys(ScanOptions options, Callback<ScanResult> on_scanned) override;
   void request_split(std::string_view key) override;
+  // Returns true once the uncommitted entries are saved, and otherwise starts to save them.
+  bool ensure_uncommitted_entries_saved();
 
  private:
   // The log of a replica whose split could not be replayed. Raft cannot hold entries without a
@@ -186,8 +188,6 @@ class Replica final : public Shard, private EntryApplier::Owner {
   ShardServer& get_server();
   // Whether `message` shows that its sender is in this replica's term and counts toward a quorum.
   bool is_term_confirmation(const raft::Message& message) const;
-  // Returns true once the uncommitted entries are saved, and otherwise starts to save them.
-  bool ensure_uncommitted_entries_saved();
   // Whether the log must record the commit index now, although Raft has nothing to write.
   bool is_commit_record_due();
   void on_raft_input();
