@@ -10,9 +10,10 @@ namespace hivegraph {
 
 // A ring buffer that holds up to `InlineCapacity` elements in the object itself. Unlike std::deque,
 // a short queue takes no cache miss of its own. Any change invalidates references to elements.
-template <typename T, uint32_t InlineCapacity>
+// It shrinks with its content, but not below `RetainedCapacity`.
+template <typename T, uint32_t InlineCapacity, uint32_t RetainedCapacity = InlineCapacity>
 class InlinedQueue {
-  static_assert(std::has_single_bit(InlineCapacity));
+  static_assert(std::has_single_bit(InlineCapacity) && RetainedCapacity >= InlineCapacity);
 
  public:
   bool empty() const { return size_ == 0; }
@@ -25,6 +26,9 @@ class InlinedQueue {
   const T& front() const { return (*this)[0]; }
   T& front() { return (*this)[0]; }
   T& back() { return (*this)[size_ - 1]; }
+
+  // Starts loading the element at `index`, which need not exist yet, into the processor's cache.
+  void prefetch_element(size_t index) const { __builtin_prefetch(&(*this)[index]); }
 
   void push_back(T value) {
     if (size_ == capacity_) reallocate(2 * capacity_);
@@ -44,7 +48,7 @@ class InlinedQueue {
 
  private:
   void finish_removal() {
-    if (--size_ <= capacity_ / 8 && heap_) reallocate(capacity_ / 2);
+    if (--size_ <= capacity_ / 8 && capacity_ > RetainedCapacity) reallocate(capacity_ / 2);
   }
 
   void reallocate(uint32_t capacity) {

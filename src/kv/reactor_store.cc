@@ -58,8 +58,8 @@ ReactorStore::ReactorStore(const NodeResources& resources, Reactor& reactor,
       transport_(reactor, endpoint, resources.runtime.get_reactor_count(),
                  std::bind_front(&ReactorStore::receive_envelopes, this)),
       replicas_(context_, *this, std::move(recovered.reactor_state)),
-      dispatcher_(context_, replicas_),
-      replica_scheduler_(reactor, replicas_,
+      dispatcher_(context_, replicas_, [this] { replica_scheduler_.process_loaded_replicas(); }),
+      replica_scheduler_(context_, replicas_,
                          [this] { checkpointer_.on_changes(log_batcher_.flush_records()); }),
       checkpointer_(context_, replicas_),
       scanner_(context_, replicas_),
@@ -293,8 +293,8 @@ StoreStatistics ReactorStore::get_statistics() const {
   return statistics;
 }
 
-void ReactorStore::append_log_record(const LogRecord& record, uint64_t write_sequence) {
-  log_batcher_.add_record(record, write_sequence);
+void ReactorStore::append_log_record(const LogRecord& record, const raft::Output& output) {
+  log_batcher_.add_record(record, output);
 }
 
 ReplicaRecord ReactorStore::get_uninitialized_record(const ReplicaName& name) {
@@ -357,15 +357,9 @@ void ReactorStore::report_checksum(Replica& replica, raft::Index index, NodeId r
 }
 
 void ReactorStore::receive_envelopes(rpc::Address source, std::span<RaftEnvelope> envelopes) {
-  for (const RaftEnvelope& envelope : envelopes) replicas_.prefetch_lookup(envelope.shard);
-  for (const RaftEnvelope& envelope : envelopes) {
-    Replica* replica = find_replica(envelope.shard);
-    if (!replica) continue;
-    replica->prefetch_raft_state();
-    if (envelope.message.is_request()) replica->prefetch_applier_state();
-    if (!envelope.message.is_request()) replica->get_raft().prefetch_leader_state();
-  }
+  if (replicas_.exceeds_cpu_cache()) prefetch_receivers(replicas_, envelopes);
   for (RaftEnvelope& envelope : envelopes) receive_envelope(source, envelope);
+  replica_scheduler_.process_loaded_replicas();
 }
 
 void ReactorStore::receive_envelope(rpc::Address source, RaftEnvelope& envelope) {

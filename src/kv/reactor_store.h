@@ -50,8 +50,10 @@ class ReactorStore final : public Store, private ReplicaHost {
  private:
   // ReplicaHost
   void schedule_replica(ShardId shard) override { replica_scheduler_.schedule_replica(shard); }
-  void append_log_record(const LogRecord& record, uint64_t write_sequence) override;
-  void send_envelope(const RaftEnvelope& envelope) override { transport_.send_envelope(envelope); }
+  void append_log_record(const LogRecord& record, const raft::Output& output) override;
+  void send_envelope(const OutgoingEnvelope& envelope) override {
+    transport_.send_envelope(envelope);
+  }
   ReadConfirmer& get_read_confirmer() override { return dispatcher_.get_read_confirmer(); }
   Replica* find_replica(ShardId shard) override { return replicas_.find_replica(shard); }
   ReplicaRecord get_uninitialized_record(const ReplicaName& name) override;

@@ -151,6 +151,8 @@ class StateMachine {
 
   // Replies now or later. The state includes every write committed before the read was sent.
   virtual Progress execute_read(const Request& request) = 0;
+  // A hint that execute_read() follows soon. It starts the accesses to the state in memory.
+  virtual void prefetch_read(const Request& /*request*/) const {}
   // A hint that receive_write() follows soon. It can append the prefix of the packed rows that the
   // write will read first, with its length.
   virtual void prefetch_write(const Request& /*request*/, ByteBuffer& /*prefixes*/) {}

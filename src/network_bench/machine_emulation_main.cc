@@ -12,6 +12,7 @@
 #include <poll.h>
 #include <pthread.h>
 #include <sys/epoll.h>
+#include <sys/eventfd.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/timerfd.h>
@@ -171,7 +172,6 @@ int nanosleep(const timespec* duration, timespec* /*remaining*/) {
 
 int timerfd_settime(int descriptor, int flags, const itimerspec* value,
                     itimerspec* old_value) noexcept {
-  // Asio uses an absolute time only for a timer that has already expired.
   itimerspec scaled = *value;
   if ((flags & TFD_TIMER_ABSTIME) == 0)
     scaled.it_value = scale_timeout(convert_to_ns(value->it_value));
@@ -213,7 +213,7 @@ int fdatasync(int descriptor) {
   return CALL_NEXT(fdatasync, descriptor);
 }
 
-// Asio passes no positive timeout, because it has a timer descriptor.
+// A reactor passes no positive timeout, because it has a timer descriptor.
 int epoll_wait(int descriptor, epoll_event* events, int max_count, int timeout_ms) {
   emulated_core.finish_work();
   const int result = CALL_NEXT(epoll_wait, descriptor, events, max_count, timeout_ms);
@@ -223,10 +223,10 @@ int epoll_wait(int descriptor, epoll_event* events, int max_count, int timeout_m
   return result;
 }
 
-// Asio wakes another reactor with this call.
-int epoll_ctl(int descriptor, int operation, int target, epoll_event* event) noexcept {
+// A thread wakes a reactor with this call.
+int eventfd_write(int descriptor, eventfd_t value) {
   emulated_core.finish_work();
-  return CALL_NEXT(epoll_ctl, descriptor, operation, target, event);
+  return CALL_NEXT(eventfd_write, descriptor, value);
 }
 
 ssize_t send(int descriptor, const void* bytes, size_t size_bytes, int flags) {

@@ -3,19 +3,18 @@
 #include <algorithm>
 
 #include "base/codec.h"
-#include "base/prefetch.h"
 
 namespace hivegraph::raft {
-namespace {
-
-// A slot, the unused capacity of its queue and the allocator's rounding.
-constexpr size_t entry_overhead_bytes = 112;
-constexpr size_t max_prefetched_payload_bytes = 4 * cache_line_size_bytes;
-
-}  // namespace
 
 Entry make_configuration_entry(Position position, const Configuration& configuration) {
   return {position, EntryKind::Configuration, Payload(encode(configuration))};
+}
+
+std::vector<Entry> EntryRange::copy_entries() const {
+  std::vector<Entry> entries;
+  entries.reserve(size());
+  for (const Entry& entry : *this) entries.push_back(entry);
+  return entries;
 }
 
 Log::Log(Position base, Configuration configuration, std::vector<Entry> entries,
@@ -26,23 +25,13 @@ Log::Log(Position base, Configuration configuration, std::vector<Entry> entries,
       durable_index_(written_index_),
       term_starts_(std::move(term_starts)) {
   if (term_starts_.empty() || term_starts_.back().term != base.term) term_starts_ = {base};
+  last_term_start_index_ = term_starts_.back().index;
   configurations_.push_back({base.index, std::move(configuration)});
   for (Entry& entry : entries) append_entry(std::move(entry));
 }
 
-const Log::Slot& Log::get_slot(Index index) const {
-  HIVEGRAPH_CHECK(index > base_.index && index <= last_.index, "index {} is outside ({}, {}]",
-                  index, base_.index, last_.index);
-  return slots_[index - base_.index - 1];
-}
-
-Position Log::get_position(Index index) const {
-  if (index == last_.index) return last_;
-  return index == base_.index ? base_ : get_entry(index).position;
-}
-
-uint64_t Log::get_end_offset(Index index) const {
-  return index <= base_.index ? base_offset_ : get_slot(index).end_offset;
+void Log::abort_for_missing_entry(Index index) const {
+  HIVEGRAPH_CHECK(false, "index {} is outside ({}, {}]", index, base_.index, last_.index);
 }
 
 bool Log::contains_position(Position position) const {
@@ -68,13 +57,6 @@ Index Log::find_match_candidate(Position other) const {
   return index;
 }
 
-std::vector<Entry> Log::copy_entries(Index first, Index last) const {
-  std::vector<Entry> entries;
-  entries.reserve(last + 1 - first);
-  for (Index index = first; index <= last; ++index) entries.push_back(get_entry(index));
-  return entries;
-}
-
 const Configuration& Log::get_configuration_at(Index index) const {
   HIVEGRAPH_CHECK(index >= base_.index, "index {} precedes the base {}", index, base_.index);
   const auto next =
@@ -90,18 +72,22 @@ void Log::append_entry(Entry entry) {
     configurations_.push_back(
         {entry.position.index, decode_trusted<Configuration>(*entry.payload)});
   }
-  const uint64_t end_offset = get_end_offset(last_.index) + entry_overhead_bytes +
-                              (entry.payload ? entry.payload->size() : 0);
-  if (entry.position.term != last_.term) term_starts_.push_back(entry.position);
+  end_offset_ += entry_overhead_bytes + (entry.payload ? entry.payload->size() : 0);
+  if (entry.position.term != last_.term) {
+    term_starts_.push_back(entry.position);
+    last_term_start_index_ = entry.position.index;
+  }
   last_ = entry.position;
-  slots_.push_back({std::move(entry), end_offset});
+  slots_.push_back({std::move(entry), end_offset_});
 }
 
 void Log::truncate_after(Index index) {
+  end_offset_ = get_end_offset(index);
   last_ = get_position(index);
   while (slots_.size() > index - base_.index) slots_.pop_back();
   while (configurations_.back().index > index) configurations_.pop_back();
   while (term_starts_.back().index > index) term_starts_.pop_back();
+  last_term_start_index_ = term_starts_.back().index;
   written_index_ = std::min(written_index_, index);
   durable_index_ = std::min(durable_index_, index);
   for (size_t offset = 0; offset < pending_writes_.size(); ++offset) {
@@ -111,16 +97,13 @@ void Log::truncate_after(Index index) {
 
 void Log::compact_through(Index index) {
   index = std::min(index, written_index_);
+  const Term old_base_term = base_.term;
   while (base_.index < index) {
     base_ = slots_.front().entry.position;
     base_offset_ = slots_.front().end_offset;
-    // The allocator returns this memory for the next payload of its size.
-    if (const auto& payload = slots_.front().entry.payload) {
-      prefetch_bytes(payload->data(), std::min(payload->size(), max_prefetched_payload_bytes));
-    }
     slots_.pop_front();
   }
-  while (term_starts_.size() > max_compacted_term_count &&
+  while (base_.term != old_base_term && term_starts_.size() > max_compacted_term_count &&
          term_starts_[max_compacted_term_count].index <= index) {
     term_starts_.erase(term_starts_.begin());
   }
@@ -130,9 +113,9 @@ void Log::compact_through(Index index) {
   }
 }
 
-std::vector<Entry> Log::start_write(uint64_t sequence) {
+EntryRange Log::start_write(uint64_t sequence) {
   pending_writes_.push_back({sequence, last_.index});
-  return copy_entries(std::exchange(written_index_, last_.index) + 1, last_.index);
+  return {*this, std::exchange(written_index_, last_.index) + 1, last_.index};
 }
 
 void Log::finish_writes(uint64_t sequence) {

@@ -30,7 +30,8 @@ void Progress::update_window(bool is_paced) {
   }
 }
 
-std::optional<Message> Progress::take_append(Index commit_index, MonotonicTime now) {
+std::optional<EntryRange> Progress::take_append(Index commit_index, MonotonicTime now,
+                                                Message& append) {
   if (is_down_ || state_ == State::Snapshot) {
     deadline_ = no_deadline;
     return std::nullopt;
@@ -48,11 +49,11 @@ std::optional<Message> Progress::take_append(Index commit_index, MonotonicTime n
   is_append_due_ = false;
   sent_commit_index_ = commit_index;
   const Index previous_index = std::exchange(sent_index_, batch_end);
-  return Message{.kind = MessageKind::Append,
-                 .position = log_->get_position(previous_index),
-                 .commit_index = commit_index,
-                 .sequence = generation_,
-                 .entries = log_->copy_entries(previous_index + 1, batch_end)};
+  append.kind = MessageKind::Append;
+  append.position = log_->get_position(previous_index);
+  append.commit_index = commit_index;
+  append.sequence = generation_;
+  return EntryRange(*log_, previous_index + 1, batch_end);
 }
 
 Index Progress::find_batch_end() const {

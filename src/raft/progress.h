@@ -52,8 +52,8 @@ class Progress {
 
   // Call it before each series of take_append() calls.
   void update_window(bool is_paced);
-  // Returns the next Append that is due, without its addresses and term.
-  std::optional<Message> take_append(Index commit_index, MonotonicTime now);
+  // If an Append is due, returns its entries, and stores all else but its header in `append`.
+  std::optional<EntryRange> take_append(Index commit_index, MonotonicTime now, Message& append);
   // Makes an Append due even if it has no entries.
   void request_append() { is_append_due_ = true; }
 

@@ -11,8 +11,8 @@ Raft::Raft(Environment& environment, Peer self, PersistentState state)
       self_(self),
       hard_state_(state.hard_state),
       log_(state.base, std::move(state.configuration), std::move(state.entries),
-           std::move(state.term_starts)),
-      commit_index_(std::clamp(state.commit_index, state.base.index, log_.get_last_index())) {
+           std::move(state.term_starts)) {
+  commit_index_ = std::clamp(state.commit_index, state.base.index, log_.get_last_index());
   if (const Term last_term = log_.get_last_position().term; hard_state_.term < last_term) {
     hard_state_.term = last_term;
     hard_state_.vote = {};
@@ -25,7 +25,7 @@ Raft::Raft(Environment& environment, Peer self, PersistentState state)
   schedule_election(is_quorum({self_}) ? Duration::zero() : startup_election_delay);
 }
 
-void Raft::receive_message(Message message) {
+void Raft::receive_message(Message&& message) {
   if (message.to != self_) return;
   if (message.report_token != 0) observe_report_token(message);
   if (check_term(message)) dispatch_message(message);
@@ -132,7 +132,7 @@ void Raft::on_persisted(uint64_t write_sequence) {
   auto deferred = deferred_messages_.begin();
   for (; deferred != deferred_messages_.end() && deferred->write_sequence <= write_sequence;
        ++deferred) {
-    output_.messages.push_back(std::move(deferred->message));
+    queued_messages_.push_back(std::move(deferred->message));
   }
   deferred_messages_.erase(deferred_messages_.begin(), deferred);
 
@@ -169,7 +169,7 @@ void Raft::on_node_up(NodeId node) {
     send_read_round_to_all();
   } else if (!election_.pre_votes.empty()) {
     election_.backoff_start = now;
-    election_.deadline = std::min(election_.deadline, now + draw_duration(failover_window));
+    leader_watch_.deadline = std::min(leader_watch_.deadline, now + draw_duration(failover_window));
   }
 }
 
@@ -177,29 +177,33 @@ void Raft::on_deadline() {
   const MonotonicTime now = environment_.get_time();
   if (is_leader()) {
     on_leader_deadline(now);
-  } else if (now >= election_.deadline) {
+  } else if (now >= leader_watch_.deadline) {
     on_election_deadline();
   }
 }
 
-Output Raft::take_output() {
+Output Raft::take_output(SendMessage send) {
+  Output output;
   if (is_leader()) {
-    flush_leader_output();
+    flush_leader_output(send);
+    output.snapshot_requests = std::exchange(snapshot_requests_, {});
   } else {
     if (quarantine_) continue_quarantine();
     if (hard_state_.is_damaged) send_due_damage_notices();
-    flush_append_response();
+    send_queued_messages(send);
+    flush_append_response(send);
   }
   if (has_unwritten_state()) {
-    output_.write_sequence = ++write_sequence_;
-    output_.entries = log_.start_write(write_sequence_);
+    output.write_sequence = ++write_sequence_;
+    output.entries = log_.start_write(write_sequence_);
   }
-  return std::exchange(output_, {});
+  return output;
 }
 
 MonotonicTime Raft::get_deadline() const {
   if (!is_leader()) {
-    return std::min({election_.deadline, quarantine_ ? quarantine_->get_deadline() : no_deadline,
+    return std::min({leader_watch_.deadline,
+                     quarantine_ ? quarantine_->get_deadline() : no_deadline,
                      hard_state_.is_damaged ? damage_notice_deadline_ : no_deadline});
   }
   MonotonicTime deadline =
@@ -227,7 +231,7 @@ PersistentState Raft::export_state(Index applied_index) const {
   return {.hard_state = hard_state_,
           .base = log_.get_position(applied_index),
           .configuration = log_.get_configuration_at(applied_index),
-          .entries = log_.copy_entries(applied_index + 1, get_last_index()),
+          .entries = EntryRange(log_, applied_index + 1, get_last_index()).copy_entries(),
           .commit_index = commit_index_,
           .term_starts = log_.get_history_through(applied_index).term_starts};
 }
@@ -244,13 +248,20 @@ void Raft::fill_header(Peer destination, Message& message) const {
   message.report_token = report_token_;
 }
 
-void Raft::send_message(Peer destination, Message message) {
-  constexpr size_t typical_message_count = 4;
+void Raft::address_message(Peer destination, Message& message) const {
   fill_header(destination, message);
   // A crash would restore the quarantine, so no leader may give up another voter for this one yet.
   message.is_quarantined |= quarantine_end_sequence_ != 0;
-  output_.messages.reserve(typical_message_count);
-  output_.messages.push_back(std::move(message));
+}
+
+void Raft::send_message(Peer destination, Message message) {
+  address_message(destination, message);
+  queued_messages_.push_back(std::move(message));
+}
+
+void Raft::send_queued_messages(SendMessage send) {
+  if (queued_messages_.empty()) return;
+  for (const Message& message : std::exchange(queued_messages_, {})) send(message, {});
 }
 
 void Raft::send_when_durable(Peer destination, Message message) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <map>
 #include <memory>
 #include <optional>
@@ -35,14 +37,16 @@ class Environment {
 // The followers that a read round asks at first.
 enum class ReadTargets : uint8_t { Fastest, All };
 
+// Sends `message` at once. The entries of an Append are `log_entries` instead of `message.entries`,
+// so that they are copied only into the caller's send buffer. It must not change the Raft object.
+using SendMessage = absl::FunctionRef<void(const Message& message, EntryRange log_entries)>;
+
 // What the caller must do after a series of inputs.
 struct Output {
   // Nonzero if the hard state or the log changed. The caller writes get_hard_state() and `entries`
   // atomically, after earlier writes, and calls on_persisted() once they are durable.
   uint64_t write_sequence = 0;
-  std::vector<Entry> entries;  // They replace the stored entries from their first index on.
-  // To send at once. Messages that depend on a write appear after its on_persisted().
-  std::vector<Message> messages;
+  EntryRange entries;  // They replace the stored entries from their first index on.
   // Followers that need a snapshot. The caller answers each with on_snapshot_finished().
   std::vector<Peer> snapshot_requests;
 };
@@ -60,13 +64,15 @@ class Raft {
   Raft& operator=(const Raft&) = delete;
 
   // Inputs. After any non-const call, the caller eventually calls take_output().
-  void receive_message(Message message);
+  // This one takes the payloads of `message`, and leaves it its buffer of entries for reuse.
+  void receive_message(Message&& message);
   void on_persisted(uint64_t write_sequence);
   void on_node_down(NodeId node);
   void on_node_up(NodeId node);
   void on_deadline();  // Harmless before the deadline.
 
-  Output take_output();
+  // Messages that depend on a write are sent after its on_persisted().
+  Output take_output(SendMessage send);
   // True only for a leader whose output is empty. It may omit take_output() until its last
   // deadline.
   bool is_waiting_leader() const;
@@ -180,10 +186,13 @@ class Raft {
   // For a leader: the part of a follower's match index that counts toward a quorum.
   Index get_counted_index(ReplicaId replica) const;
 
-  // Starts loading the state of a follower, or the additional state of a leader, into the CPU
-  // cache.
-  void prefetch_common_state() const { prefetch_range(this, &read_rounds_); }
-  void prefetch_leader_state() const { prefetch_range(&read_rounds_, &answered_nonces_); }
+  // Start loading the state of a follower, the additional state of a leader, or an entry without
+  // its payload into the CPU cache. Only the last reads this object. Its entry need not exist yet.
+  void prefetch_common_state() const { prefetch_range(this, log_.get_common_state_end()); }
+  void prefetch_leader_state() const {
+    prefetch_range(log_.get_common_state_end(), &leadership_.preferred_successor);
+  }
+  void prefetch_entry(Index index) const { log_.prefetch_slot(index); }
 
  private:
   // The leader's state for one member.
@@ -207,11 +216,11 @@ class Raft {
     MonotonicTime quorum_check_deadline = no_deadline;
     int failed_quorum_check_count = 0;
     Peer transfer_target;
+    // Ends the transfer or, without a target, the pause after a failed one.
+    MonotonicTime transfer_deadline = no_deadline;
     NodeId preferred_successor{};  // For the first attempt of an outgoing leader.
     bool is_timeout_now_sent = false;
     std::vector<std::pair<NodeId, MonotonicTime>> transfer_refusals;  // With their times.
-    // Ends the transfer or, without a target, the pause after a failed one.
-    MonotonicTime transfer_deadline = no_deadline;
   };
 
   // What a follower has received from the leader of the current term.
@@ -222,13 +231,16 @@ class Raft {
     bool is_response_due = false;
   };
 
-  struct Election {
+  struct LeaderWatch {
     // The next probe if the leader is known, and otherwise the next pre-vote.
     MonotonicTime deadline = no_deadline;
+    MonotonicTime contact_time;
+    int probe_count = 0;
+  };
+
+  struct Election {
     MonotonicTime backoff_start;
     MonotonicTime earliest_time;
-    MonotonicTime leader_contact_time;
-    int probe_count = 0;
     uint64_t tie_breaker = 0;
     // Empty unless the replica is asking. A pre-vote for the next term leaves the votes of this
     // term valid, so an election that is delayed by a slow sync still succeeds.
@@ -251,7 +263,10 @@ class Raft {
   bool is_hard_state_durable() const { return persisted_sequence_ >= hard_state_sequence_; }
   bool has_unwritten_state() const;
   void fill_header(Peer destination, Message& message) const;
+  void address_message(Peer destination, Message& message) const;
+  // Queues the message for take_output(). The frequent kinds bypass that queue.
   void send_message(Peer destination, Message message);
+  void send_queued_messages(SendMessage send);
   void send_when_durable(Peer destination, Message message);
 
   // raft_election.cc
@@ -280,7 +295,7 @@ class Raft {
   bool conflicts_with_committed_entries(const Message& request) const;
   void reject_append(const Message& request);
   void handle_timeout_now(const Message& request);
-  void flush_append_response();
+  void flush_append_response(SendMessage send);
 
   // raft_leader.cc
   void become_leader();
@@ -290,8 +305,8 @@ class Raft {
   void answer_leader_probe(Peer sender);
   void handle_follower_response(const Message& response);
   void update_commit_index();
-  void flush_leader_output();
-  void flush_appends(MonotonicTime now);
+  void flush_leader_output(SendMessage send);
+  void flush_appends(MonotonicTime now, SendMessage send);
   void on_leader_deadline(MonotonicTime now);
   void check_quorum();
 
@@ -323,31 +338,36 @@ class Raft {
   void raise_loss_term(Term term);
   void send_due_damage_notices();
 
+  // Every entry uses the members up to the middle of `log_`; see prefetch_common_state().
   Environment& environment_;
   Peer self_;
   Peer leader_;  // Zero if unknown.
   HardState hard_state_;
-  Log log_;
-  Index commit_index_;
+  Index commit_index_ = 0;
 
-  Output output_;
+  std::vector<Message> queued_messages_;
   uint64_t write_sequence_ = 0;
   uint64_t persisted_sequence_ = 0;
   uint64_t hard_state_sequence_ = 0;  // The write that includes the current hard state.
   std::vector<DeferredMessage> deferred_messages_;
 
   AppendState append_state_;
-  Election election_;
+  LeaderWatch leader_watch_;
 
   std::unique_ptr<Quarantine> quarantine_;  // Null unless quarantined and initialized.
   uint64_t quarantine_end_sequence_ = 0;    // The write that ends it, until that is durable.
-  MonotonicTime damage_notice_deadline_;
-  uint32_t report_token_ = 0;
   Index restart_end_index_ = 0;
+  uint32_t report_token_ = 0;
 
+  Log log_;
+
+  // A leader also uses these.
+  std::vector<Peer> snapshot_requests_;
   ReadRounds read_rounds_;
   Leadership leadership_;
 
+  Election election_;
+  MonotonicTime damage_notice_deadline_;
   std::map<ReplicaId, uint64_t> answered_nonces_;
   std::map<ReplicaId, uint32_t> observed_report_tokens_;
 };

@@ -50,7 +50,7 @@ Duration Raft::draw_duration(Duration limit) {
 void Raft::schedule_election(Duration min_delay) {
   const MonotonicTime now = environment_.get_time();
   const Duration delay = get_backoff(now - election_.backoff_start, min_delay);
-  election_.deadline = can_campaign() ? now + delay + draw_duration(delay) : no_deadline;
+  leader_watch_.deadline = can_campaign() ? now + delay + draw_duration(delay) : no_deadline;
 }
 
 void Raft::forget_leader() {
@@ -61,24 +61,25 @@ void Raft::forget_leader() {
   leader_ = {};
   leadership_ = {};
   read_rounds_.cancel_rounds();
-  output_.snapshot_requests.clear();
-  election_.probe_count = 0;
+  snapshot_requests_.clear();
+  leader_watch_.probe_count = 0;
   election_.pre_votes.clear();
   election_.votes.clear();
 }
 
 void Raft::start_failover() {
   forget_leader();
-  election_.deadline = environment_.get_time() + draw_duration(failover_window);
-  if (environment_.get_candidacy() != Candidacy::Normal) election_.deadline += 2 * failover_window;
+  leader_watch_.deadline = environment_.get_time() + draw_duration(failover_window);
+  if (environment_.get_candidacy() != Candidacy::Normal)
+    leader_watch_.deadline += 2 * failover_window;
 }
 
 void Raft::on_election_deadline() {
   if (leader_ == Peer{} && environment_.get_time() < election_.earliest_time) {
-    election_.deadline = election_.earliest_time;
+    leader_watch_.deadline = election_.earliest_time;
   } else if (leader_ == Peer{}) {
     start_pre_vote();
-  } else if (election_.probe_count < max_leader_probe_count &&
+  } else if (leader_watch_.probe_count < max_leader_probe_count &&
              !environment_.is_node_down(leader_.node)) {
     probe_leader();
   } else {
@@ -133,7 +134,7 @@ void Raft::handle_pre_vote(const Message& request) {
     // replica with a stale log must not keep the group from idling, though.
     const bool is_relevant = can_vote_for(request.position) ||
                              get_configuration().find_member(request.from.replica) != nullptr;
-    if (is_relevant && election_.probe_count == 0) probe_leader();
+    if (is_relevant && leader_watch_.probe_count == 0) probe_leader();
     return;
   }
   // While a vote is being synced, the current term's election has not failed yet.
@@ -151,7 +152,7 @@ void Raft::handle_pre_vote(const Message& request) {
   // Yielding only early in an election keeps a candidate that cannot win from blocking the others.
   const MonotonicTime now = environment_.get_time();
   if (now < election_.backoff_start + 4 * startup_election_delay) {
-    election_.deadline = std::max(election_.deadline, now + vote_timeout);
+    leader_watch_.deadline = std::max(leader_watch_.deadline, now + vote_timeout);
   }
 }
 

@@ -6,13 +6,14 @@
 namespace hivegraph::raft {
 
 void Raft::ensure_leader() {
-  if (is_leader() || election_.probe_count > 0) return;
+  if (is_leader() || leader_watch_.probe_count > 0) return;
   const MonotonicTime now = environment_.get_time();
   if (leader_ != Peer{}) {
-    if (now - election_.leader_contact_time >= leader_probe_interval) probe_leader();
-  } else if (election_.deadline != no_deadline &&
-             election_.deadline > now + 2 * requested_election_delay) {
-    election_.deadline = now + requested_election_delay + draw_duration(requested_election_delay);
+    if (now - leader_watch_.contact_time >= leader_probe_interval) probe_leader();
+  } else if (leader_watch_.deadline != no_deadline &&
+             leader_watch_.deadline > now + 2 * requested_election_delay) {
+    leader_watch_.deadline =
+        now + requested_election_delay + draw_duration(requested_election_delay);
   }
 }
 
@@ -26,14 +27,14 @@ void Raft::follow_leader(Peer leader) {
 }
 
 void Raft::record_leader_contact() {
-  election_.leader_contact_time = environment_.get_time();
-  election_.probe_count = 0;
-  election_.deadline = no_deadline;
+  leader_watch_.contact_time = environment_.get_time();
+  leader_watch_.probe_count = 0;
+  leader_watch_.deadline = no_deadline;
 }
 
 void Raft::probe_leader() {
-  ++election_.probe_count;
-  election_.deadline = environment_.get_time() + leader_probe_interval;
+  ++leader_watch_.probe_count;
+  leader_watch_.deadline = environment_.get_time() + leader_probe_interval;
   send_message(leader_, {.kind = MessageKind::LeaderProbe});
 }
 
@@ -98,7 +99,7 @@ void Raft::handle_timeout_now(const Message& request) {
 }
 
 // One response covers all Appends so far. It states what is durable instead of waiting for a sync.
-void Raft::flush_append_response() {
+void Raft::flush_append_response(SendMessage send) {
   AppendState& state = append_state_;
   const Index durable_index = std::min(state.accepted_index, log_.get_durable_index());
   if (leader_ == Peer{} || (durable_index == state.acknowledged_index && !state.is_response_due)) {
@@ -106,11 +107,13 @@ void Raft::flush_append_response() {
   }
   state.acknowledged_index = durable_index;
   state.is_response_due = false;
-  send_message(leader_, {.kind = MessageKind::AppendAccepted,
-                         .position = {.index = state.accepted_index},
-                         .commit_index = commit_index_,
-                         .durable_index = durable_index,
-                         .sequence = state.generation});
+  Message response{.kind = MessageKind::AppendAccepted,
+                   .position = {.index = state.accepted_index},
+                   .commit_index = commit_index_,
+                   .durable_index = durable_index,
+                   .sequence = state.generation};
+  address_message(leader_, response);
+  send(response, {});
 }
 
 }  // namespace hivegraph::raft

@@ -59,7 +59,7 @@ Index Raft::get_counted_index(ReplicaId replica) const {
 void Raft::become_leader() {
   forget_leader();
   leader_ = self_;
-  election_.deadline = no_deadline;
+  leader_watch_.deadline = no_deadline;
   update_followers();
   leadership_.term_start_index = get_last_index() + 1;
   log_.append_entry({.position = {hard_state_.term, leadership_.term_start_index}});
@@ -101,11 +101,11 @@ void Raft::handle_follower_response(const Message& response) {
   follower->has_responded |= !response.is_quarantined;
   if (response.kind == MessageKind::AppendAccepted) {
     follower->progress.on_accepted(response, environment_.get_time());
-    update_commit_index();
+    if (commit_index_ < get_last_index()) update_commit_index();
   } else if (response.kind == MessageKind::AppendRejected) {
     const bool is_voter = follower->member.role != MemberRole::Learner;
     if (follower->progress.on_rejected(response, is_voter, environment_.get_time())) {
-      output_.snapshot_requests.push_back(response.from);
+      snapshot_requests_.push_back(response.from);
     }
   } else if (!response.is_quarantined) {
     follower->confirmed_round = std::max(follower->confirmed_round, response.sequence);
@@ -124,7 +124,7 @@ void Raft::update_commit_index() {
 }
 
 bool Raft::is_waiting_leader() const {
-  return is_leader() && output_.messages.empty() && output_.snapshot_requests.empty() &&
+  return is_leader() && queued_messages_.empty() && snapshot_requests_.empty() &&
          !has_unwritten_state() && !read_rounds_.is_requested() && !is_transferring_leadership() &&
          !get_configuration().is_joint() &&
          std::ranges::all_of(leadership_.followers, [this](const Follower& follower) {
@@ -132,22 +132,26 @@ bool Raft::is_waiting_leader() const {
          });
 }
 
-void Raft::flush_leader_output() {
+void Raft::flush_leader_output(SendMessage send) {
   const MonotonicTime now = environment_.get_time();
   if (get_configuration().is_joint()) leave_joint_configuration();
   if (read_rounds_.is_requested()) {
     read_rounds_.start_requested_round(now, get_read_round_timeout());
     send_read_round();
   }
-  flush_appends(now);
-  if (is_transferring_leadership()) continue_transfer();
+  send_queued_messages(send);
+  flush_appends(now, send);
+  if (is_transferring_leadership()) {
+    continue_transfer();
+    send_queued_messages(send);
+  }
 
   const bool has_pending_work = commit_index_ < get_last_index() || read_rounds_.is_pending();
   update_timer(leadership_.quorum_check_deadline, has_pending_work, now + quorum_check_interval);
   if (!has_pending_work) leadership_.failed_quorum_check_count = 0;
 }
 
-void Raft::flush_appends(MonotonicTime now) {
+void Raft::flush_appends(MonotonicTime now, SendMessage send) {
   // An uncommitted learner's replica ID can be assigned again, so it must not reach any node.
   const bool are_learners_paused = commit_index_ < log_.get_configuration_index();
   const auto is_current = [this](size_t index) {
@@ -155,6 +159,7 @@ void Raft::flush_appends(MonotonicTime now) {
     return follower.member.peer == self_ || !follower.progress.is_catching_up(commit_index_);
   };
   bool is_commit_index_unsent = false;
+  Message append;
   for (Follower& follower : leadership_.followers) {
     const Member& member = follower.member;
     if (member.peer == self_ || (are_learners_paused && member.role == MemberRole::Learner)) {
@@ -163,8 +168,9 @@ void Raft::flush_appends(MonotonicTime now) {
     follower.progress.update_window(follower.progress.is_catching_up(commit_index_) &&
                                     member.peer != leadership_.transfer_target &&
                                     has_quorum(get_configuration(), is_current));
-    while (std::optional<Message> append = follower.progress.take_append(commit_index_, now)) {
-      send_message(member.peer, *std::move(append));
+    while (const auto entries = follower.progress.take_append(commit_index_, now, append)) {
+      address_message(member.peer, append);
+      send(append, *entries);
     }
     is_commit_index_unsent |= follower.progress.needs_commit_index(commit_index_);
   }

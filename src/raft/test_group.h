@@ -117,7 +117,7 @@ class TestGroup {
   };
 
   void open_replica(int node);
-  void write_output(int node, Output& output);
+  void write_output(int node, const Output& output);
   void transmit_message(const Message& message);
   void deliver_message(const Message& message);
   void send_snapshot(int node, Peer target);

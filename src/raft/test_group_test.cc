@@ -64,10 +64,15 @@ void TestGroup::flush_output(int node) {
     raft.confirm_configuration();
   }
   const bool is_waiting = get_raft(node).is_waiting_leader();
-  Output output = get_raft(node).take_output();
-  EXPECT_TRUE(!is_waiting || (output.write_sequence == 0 && output.messages.empty()));
+  std::vector<Message> messages;
+  const Output output =
+      get_raft(node).take_output([&](const Message& message, EntryRange log_entries) {
+        messages.push_back(message);
+        if (!log_entries.empty()) messages.back().entries = log_entries.copy_entries();
+      });
+  EXPECT_TRUE(!is_waiting || (output.write_sequence == 0 && messages.empty()));
   if (output.write_sequence != 0) write_output(node, output);
-  for (const Message& message : output.messages) {
+  for (const Message& message : messages) {
     observe_message(message);
     transmit_message(message);
     if (draw_below(100) < duplicate_percent) transmit_message(message);
@@ -192,13 +197,13 @@ void TestGroup::open_replica(int node) {
   flush_output(node);
 }
 
-void TestGroup::write_output(int node, Output& output) {
+void TestGroup::write_output(int node, const Output& output) {
   Node& state = nodes_[node];
   state.sync_end_time = std::max(state.sync_end_time, now_ + sync_delay);
   events_.emplace(state.sync_end_time,
                   [this, node, &state, generation = state.raft_generation,
                    hard_state = state.raft->get_hard_state(), sequence = output.write_sequence,
-                   entries = std::move(output.entries)] {
+                   entries = output.entries.copy_entries()] {
                     if (generation != state.raft_generation) return;
                     state.disk.hard_state = hard_state;
                     for (const Entry& entry : entries) {
@@ -229,7 +234,7 @@ void TestGroup::deliver_message(const Message& message) {
     open_replica(node);
   }
   if (!state.raft) return;
-  state.raft->receive_message(message);
+  state.raft->receive_message(Message(message));
   flush_output(node);
 }
 

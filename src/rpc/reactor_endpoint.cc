@@ -94,15 +94,18 @@ ReactorEndpoint::Peer& ReactorEndpoint::get_peer(NodeId node) {
 char* ReactorEndpoint::allocate_message(Address destination, MessageType type, size_t size_bytes) {
   HIVEGRAPH_CHECK(size_bytes <= max_message_size_bytes, "size_bytes must be at most {}, got {}",
                   max_message_size_bytes, size_bytes);
-  if (destination.node != address_.node) {
-    Peer& peer = get_peer(destination.node);
-    if (!peer.sender_index) peer.sender_index = select_sender_index(destination.node);
-    if (*peer.sender_index != index_ && !peer.state.is_down) {
-      return allocate_aggregated_message(peer, {static_cast<uint32_t>(sizeof(Lane) + size_bytes),
-                                                type, MessageKind::Aggregated, destination.lane});
-    }
+  const MessageHeader header{static_cast<uint32_t>(size_bytes), type, MessageKind::OneWay,
+                             destination.lane};
+  if (destination.node == address_.node) {
+    return allocate_local_message({.node = address_.node, .lane = address_.lane}, header);
   }
-  return allocate_payload(destination, type, MessageKind::OneWay, Channel::Default, size_bytes);
+  Peer& peer = get_peer(destination.node);
+  if (!peer.sender_index) peer.sender_index = select_sender_index(destination.node);
+  if (*peer.sender_index != index_ && !peer.state.is_down) {
+    return allocate_aggregated_message(peer, {static_cast<uint32_t>(sizeof(Lane) + size_bytes),
+                                              type, MessageKind::Aggregated, destination.lane});
+  }
+  return allocate_peer_message(peer, header, Channel::Default);
 }
 
 size_t ReactorEndpoint::select_sender_index(NodeId node) const {
@@ -133,15 +136,13 @@ void ReactorEndpoint::post_outbound_batch(size_t reactor_index) {
 void ReactorEndpoint::send_outbound_batch(std::string_view batch) {
   visit_batch<Target>(batch, [this](const Target& target, const Message& message) {
     // The sibling can learn of a session before this reactor does, and must learn of the loss.
-    if (get_peer(target.node).state.is_down) [[unlikely]] {
+    Peer& peer = get_peer(target.node);
+    if (peer.state.is_down) [[unlikely]] {
       manager_.post_task(&PeerManager::report_link_failure, target.node, target.session_id,
                          absl::UnavailableError("an aggregated message was dropped"));
       return;
     }
-    const MessageHeader& header = message.header;
-    store_bytes(allocate_payload({target.node, header.lane}, header.type, header.kind,
-                                 Channel::Default, header.size_bytes),
-                message.payload);
+    store_bytes(allocate_peer_message(peer, message.header, Channel::Default), message.payload);
   });
 }
 
@@ -151,16 +152,20 @@ char* ReactorEndpoint::allocate_payload(Address destination, MessageType type, M
   if (destination.node == address_.node) {
     return allocate_local_message({.node = address_.node, .lane = address_.lane}, header);
   }
-  Peer& peer = get_peer(destination.node);
+  return allocate_peer_message(get_peer(destination.node), header, channel);
+}
+
+char* ReactorEndpoint::allocate_peer_message(Peer& peer, MessageHeader header, Channel channel) {
   Outbox& outbox = peer.outboxes[static_cast<size_t>(channel)];
-  outbox.has_one_way_message |= kind == MessageKind::OneWay || kind == MessageKind::Aggregated;
-  if (type == urgent_message_type && peer.urgency != Urgency::Urgent) {
+  outbox.has_one_way_message |=
+      header.kind == MessageKind::OneWay || header.kind == MessageKind::Aggregated;
+  if (header.type == urgent_message_type && peer.urgency != Urgency::Urgent) {
     peer.urgency = Urgency::Urgent;
     schedule_flush();
   }
   FrameWriter& writer = outbox.writer;
   if (!writer.has_room() && !open_frame(peer, writer)) [[unlikely]] {
-    dropped_payload_.reserve(size_bytes + 1);
+    dropped_payload_.reserve(header.size_bytes + 1);
     schedule_flush();
     return dropped_payload_.data();
   }

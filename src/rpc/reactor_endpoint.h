@@ -94,6 +94,7 @@ class ReactorEndpoint final : public Endpoint {
   char* allocate_aggregated_message(Peer& peer, MessageHeader header);
   char* allocate_payload(Address destination, MessageType type, MessageKind kind, Channel channel,
                          size_t size_bytes);
+  char* allocate_peer_message(Peer& peer, MessageHeader header, Channel channel);
   // Returns false if the message must be dropped.
   bool open_frame(Peer& peer, FrameWriter& writer);
   void request_reconnect(Peer& peer);

@@ -19,23 +19,27 @@ constexpr size_t max_spare_buffer_bytes = 12 * kibibyte;
 
 }  // namespace
 
-absl::StatusOr<std::unique_ptr<AioReader>> AioReader::create(boost::asio::io_context& io_context) {
+absl::StatusOr<std::unique_ptr<AioReader>> AioReader::create(Poller& poller) {
   const int event_descriptor = eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC);
   if (event_descriptor < 0) return absl::ErrnoToStatus(errno, "eventfd failed");
-  auto reader = std::make_unique<AioReader>(io_context, event_descriptor);
+  auto reader = std::make_unique<AioReader>(poller, event_descriptor);
   if (syscall(SYS_io_setup, slot_count, &reader->context_) != 0) {
     return absl::ErrnoToStatus(errno, "io_setup failed");
   }
   return reader;
 }
 
-AioReader::AioReader(boost::asio::io_context& io_context, int event_descriptor)
-    : event_(io_context, event_descriptor), free_slots_(slot_count) {
+AioReader::AioReader(Poller& poller, int event_descriptor)
+    : event_descriptor_(event_descriptor),
+      event_watch_(std::in_place, poller, event_descriptor),
+      free_slots_(slot_count) {
   std::iota(free_slots_.begin(), free_slots_.end(), 0);
 }
 
 AioReader::~AioReader() {
   if (context_ != 0) syscall(SYS_io_destroy, context_);
+  event_watch_.reset();
+  close(event_descriptor_);
 }
 
 void AioReader::read_at(int descriptor, uint64_t offset, size_t size_bytes,
@@ -79,7 +83,7 @@ iocb AioReader::prepare_control_block(Read& read, size_t slot) {
   control_block.aio_nbytes = pages.size();
   control_block.aio_offset = static_cast<int64_t>(read.window.get_offset());
   control_block.aio_flags = IOCB_FLAG_RESFD;
-  control_block.aio_resfd = event_.native_handle();
+  control_block.aio_resfd = event_descriptor_;
   return control_block;
 }
 
@@ -139,16 +143,7 @@ void AioReader::run_completions() {
   }
 }
 
-bool AioReader::prepare_to_sleep() {
-  if (get_submitted_count() > 0 && !std::exchange(is_awaiting_event_, true)) {
-    eventfd_t event_count = 0;
-    eventfd_read(event_.native_handle(), &event_count);
-    event_.async_wait(
-        boost::asio::posix::stream_descriptor::wait_read,
-        [this](const boost::system::error_code& /*error*/) { is_awaiting_event_ = false; });
-    // These completions preceded the reset of the counter.
-    collect_completions(/*should_wait=*/false);
-  }
+bool AioReader::can_sleep() const {
   return completed_reads_.empty() && (queued_reads_.empty() || free_slots_.empty());
 }
 

@@ -1,31 +1,29 @@
 #pragma once
 
-#include <utility>
-
 #include <absl/container/inlined_vector.h>
 #include <linux/aio_abi.h>
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/posix/stream_descriptor.hpp>
 
 #include <array>
 #include <deque>
 #include <memory>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "base/status.h"
 #include "runtime/async_reader.h"
 #include "runtime/disk_operation.h"
 #include "runtime/file_window.h"
+#include "runtime/poller.h"
 
 namespace hivegraph {
 
 // An AsyncReader on Linux AIO. Its reactor makes the other calls. See journal/cache-misses.md.
 class AioReader final : public AsyncReader {
  public:
-  static absl::StatusOr<std::unique_ptr<AioReader>> create(boost::asio::io_context& io_context);
+  static absl::StatusOr<std::unique_ptr<AioReader>> create(Poller& poller);
 
-  AioReader(boost::asio::io_context& io_context, int event_descriptor);
+  AioReader(Poller& poller, int event_descriptor);
   AioReader(const AioReader&) = delete;
   ~AioReader() override;
 
@@ -35,8 +33,9 @@ class AioReader final : public AsyncReader {
   // One system call, and one notification of the device, serves all queued reads.
   void submit_reads();
   void run_completions();
-  // Returns false if there is work. Otherwise the next completion wakes the `io_context`.
-  bool prepare_to_sleep();
+  // Returns false if there is work. Each completion wakes the poller, and run_completions() must
+  // follow each poll.
+  bool can_sleep() const;
   // Waits until the kernel has released the buffers. Returns whether there were any callbacks.
   bool discard_callbacks();
 
@@ -67,8 +66,8 @@ class AioReader final : public AsyncReader {
   void collect_completions(bool should_wait);
 
   aio_context_t context_ = 0;
-  boost::asio::posix::stream_descriptor event_;
-  bool is_awaiting_event_ = false;
+  const int event_descriptor_;
+  std::optional<DescriptorWatch> event_watch_;  // Each completion is an edge, which ends a sleep.
   std::deque<std::unique_ptr<Read>> queued_reads_;
   std::array<std::unique_ptr<Read>, slot_count> submitted_reads_;
   std::vector<size_t> free_slots_;

@@ -25,6 +25,10 @@ class Stream {
   // Redirects the read in progress, which has stored nothing in its previous buffer.
   virtual void replace_read_buffer(std::span<char> buffer) = 0;
 
+  // A hint that the next read_some() need not complete before `deadline` or the next write,
+  // whichever is first. Input then accumulates, and the write carries its acknowledgment.
+  virtual void postpone_next_read(MonotonicTime /*deadline*/) {}
+
   // Whether the last read left received bytes undelivered, such as a part of a TLS record.
   virtual bool has_buffered_input() const { return false; }
 

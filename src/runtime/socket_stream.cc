@@ -24,7 +24,7 @@ constexpr Duration keepalive_interval = 1s;
 IoResult get_socket_result(ssize_t size_bytes, IoResult::Wait wait) {
   if (size_bytes > 0) return {.size_bytes = static_cast<size_t>(size_bytes)};
   if (size_bytes == 0) return {.status = absl::OutOfRangeError("the connection was closed")};
-  if (errno == EAGAIN || errno == EINTR) return {.wait = wait};
+  if (errno == EAGAIN) return {.wait = wait};
   return {.status = absl::UnavailableError(std::generic_category().message(errno))};
 }
 
@@ -38,17 +38,15 @@ DetachedSocket::~DetachedSocket() {
 SocketStream::SocketStream(SystemReactor& reactor, std::unique_ptr<DetachedSocket> socket)
     : reactor_(reactor),
       socket_(std::move(socket)),
-      registration_(reactor.get_io_context(), socket_->descriptor),
-      read_event_(reactor, [this] { continue_read(); }),
-      write_event_(reactor, [this] { handle_write_event(); }) {
+      watch_(std::in_place, reactor.get_poller(), socket_->descriptor),
+      read_event_(reactor.get_poller(), [this] { continue_read(); }),
+      write_event_(reactor.get_poller(), [this] { handle_write_event(); }) {
   reactor.add_callback_owner(*this);
 }
 
-SocketStream::~SocketStream() { registration_.release(); }
-
 std::unique_ptr<DetachedSocket> SocketStream::detach_socket() {
   HIVEGRAPH_CHECK(!on_read_ && !on_written_, "a stream with an operation in progress cannot move");
-  registration_.release();
+  watch_.reset();
   return std::move(socket_);
 }
 
@@ -108,8 +106,10 @@ void SocketStream::discard_callbacks() {
 
 bool SocketStream::wait_if_blocked(IoEvent& event, const IoResult& result) {
   if (result.wait == IoResult::Wait::None) return false;
-  event.wait_for(registration_, result.wait == IoResult::Wait::Readable ? Registration::wait_read
-                                                                        : Registration::wait_write);
+  const IoDirection direction =
+      result.wait == IoResult::Wait::Readable ? IoDirection::Read : IoDirection::Write;
+  watch_->record_blocked(direction);
+  watch_->wait_until_ready(direction, event);
   return true;
 }
 
@@ -117,11 +117,24 @@ void SocketStream::read_some(std::span<char> buffer, Callback<absl::StatusOr<siz
   HIVEGRAPH_CHECK(!on_read_ && !buffer.empty(), "a read is in progress or the buffer is empty");
   read_buffer_ = buffer;
   on_read_ = std::move(on_read);
-  if (socket_->tls && socket_->tls->has_buffered_input()) {
+  if (has_buffered_input()) {
     read_event_.set_ready();
-  } else {
-    read_event_.wait_for(registration_, Registration::wait_read);
+  } else if (!is_read_postponed()) {
+    watch_->wait_until_ready(IoDirection::Read, read_event_);
   }
+}
+
+void SocketStream::postpone_next_read(MonotonicTime deadline) {
+  if (on_read_ || has_buffered_input()) return;
+  if (!read_timer_) read_timer_ = reactor_.create_timer([this] { end_postponement(); });
+  read_timer_->schedule_at(deadline);
+}
+
+void SocketStream::end_postponement() {
+  read_timer_->cancel();
+  if (!on_read_) return;
+  if (watch_->is_ready(IoDirection::Read)) return read_event_.set_ready();
+  watch_->wait_until_ready(IoDirection::Read, read_event_);
 }
 
 IoResult SocketStream::receive_bytes() {
@@ -133,6 +146,10 @@ IoResult SocketStream::receive_bytes() {
 void SocketStream::continue_read() {
   const IoResult result = receive_bytes();
   if (wait_if_blocked(read_event_, result)) return;
+  if (result.status.ok() && result.size_bytes < read_buffer_.size() &&
+      (!socket_->tls || socket_->tls->needs_input())) {
+    watch_->record_short_read();
+  }
   auto on_read = std::exchange(on_read_, nullptr);
   if (result.status.ok()) {
     on_read(result.size_bytes);
@@ -146,11 +163,13 @@ void SocketStream::write_all(std::string_view bytes, Callback<absl::Status> on_w
   unwritten_bytes_ = bytes;
   on_written_ = std::move(on_written);
   if (continue_write()) write_event_.set_ready();
+  // A read that empties the socket at any other time makes Linux send a bare acknowledgment.
+  if (is_read_postponed()) end_postponement();
 }
 
 void SocketStream::wait_for_input(Callback<absl::Status> on_done) {
   on_written_ = std::move(on_done);
-  write_event_.wait_for(registration_, Registration::wait_read);
+  watch_->wait_until_ready(IoDirection::Read, write_event_);
 }
 
 bool SocketStream::has_remote_closed() const {

@@ -1,9 +1,8 @@
 #pragma once
 
+#include <optional>
+
 #include "runtime/system_reactor.h"
-
-#include <boost/asio/posix/basic_stream_descriptor.hpp>
-
 #include "runtime/tls.h"
 
 namespace hivegraph {
@@ -20,15 +19,15 @@ struct DetachedSocket {
   std::unique_ptr<TlsSession> tls;
 };
 
-// Asio never sees a caller's buffer: bytes move just before the completion runs, so destroying the
-// stream ends every access to it.
+// Bytes move just before the completion runs, so destroying the stream ends every access to a
+// caller's buffer.
 class SocketStream final : public Stream, public CallbackOwner {
  public:
   SocketStream(SystemReactor& reactor, std::unique_ptr<DetachedSocket> socket);
-  ~SocketStream() override;
 
   void read_some(std::span<char> buffer, Callback<absl::StatusOr<size_t>> on_read) override;
   void replace_read_buffer(std::span<char> buffer) override { read_buffer_ = buffer; }
+  void postpone_next_read(MonotonicTime deadline) override;
   bool has_buffered_input() const override {
     return socket_->tls && socket_->tls->has_buffered_input();
   }
@@ -53,9 +52,8 @@ class SocketStream final : public Stream, public CallbackOwner {
   std::unique_ptr<DetachedSocket> detach_socket();
 
  private:
-  using Registration =
-      boost::asio::posix::basic_stream_descriptor<boost::asio::io_context::executor_type>;
-
+  bool is_read_postponed() const { return read_timer_ && read_timer_->is_scheduled(); }
+  void end_postponement();
   IoResult receive_bytes();
   IoResult send_bytes();
   // Returns false if `result` needs no wait.
@@ -68,10 +66,11 @@ class SocketStream final : public Stream, public CallbackOwner {
 
   SystemReactor& reactor_;
   std::unique_ptr<DetachedSocket> socket_;
-  Registration registration_;
+  std::optional<DescriptorWatch> watch_;  // Until the socket is detached.
   std::unique_ptr<Timer> remote_host_timer_;
 
   IoEvent read_event_;
+  std::unique_ptr<Timer> read_timer_;  // Scheduled while the read is postponed. Created on demand.
   std::span<char> read_buffer_;
   Callback<absl::StatusOr<size_t>> on_read_;
 

@@ -1,9 +1,14 @@
 #include "runtime/system_network.h"
 
-#include <boost/asio/connect.hpp>
+#include <utility>
+
+#include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
 
+#include <cerrno>
 #include <list>
+#include <map>
+#include <optional>
 
 #include "base/address.h"
 #include "base/logging.h"
@@ -50,7 +55,8 @@ class SocketListener final : public Listener {
         acceptor_(std::move(acceptor)),
         local_address_(format_endpoint(acceptor_.local_endpoint())),
         on_accepted_(std::move(on_accepted)),
-        event_(reactor, [this] { accept_connections(); }),
+        watch_(reactor.get_poller(), acceptor_.native_handle()),
+        event_(reactor.get_poller(), [this] { accept_connections(); }),
         retry_timer_(reactor.create_timer([this] { accept_connections(); })),
         handshake_timer_(reactor.create_timer([this] { start_handshakes(); })) {
     event_.set_ready();
@@ -82,7 +88,10 @@ class SocketListener final : public Listener {
       error_code error;
       tcp::endpoint remote;
       tcp::socket socket = acceptor_.accept(remote, error);
-      if (error == boost::asio::error::would_block) break;
+      if (error == boost::asio::error::would_block) {
+        watch_.record_blocked(IoDirection::Read);
+        break;
+      }
       if (error == boost::asio::error::connection_aborted) continue;
       if (error) return retry_later(error);
       if (static_cast<size_t>(socket.native_handle()) >= descriptor_bound_) {
@@ -93,7 +102,7 @@ class SocketListener final : public Listener {
       start_stream(prepare_socket(socket, remote));
       if (lifetime.expired()) return;
     }
-    event_.wait_for(acceptor_, tcp::acceptor::wait_read);
+    watch_.wait_until_ready(IoDirection::Read, event_);
   }
 
   // The socket stays readable while descriptors or memory are exhausted, so waiting would spin.
@@ -156,6 +165,7 @@ class SocketListener final : public Listener {
   const std::string local_address_;
   Callback<std::unique_ptr<Stream>> on_accepted_;
   HandshakeHandler handshake_handler_;
+  DescriptorWatch watch_;
   IoEvent event_;
   std::unique_ptr<Timer> retry_timer_;
   std::unique_ptr<Timer> handshake_timer_;
@@ -168,12 +178,13 @@ class SocketListener final : public Listener {
 // What the outgoing connections of one reactor share.
 struct ConnectContext {
   SystemReactor& reactor;
+  boost::asio::io_context& io_context;
   const TlsContext* tls;
   HostResolver resolver{reactor};
   std::map<std::string, MonotonicTime> next_warning_times;  // By address.
 };
 
-// Owned by its timer's callback until it finishes, and by its pending Asio handlers.
+// Owned by its timer's callback until it finishes.
 class ConnectOperation : public std::enable_shared_from_this<ConnectOperation>,
                          public CallbackOwner {
  public:
@@ -183,7 +194,8 @@ class ConnectOperation : public std::enable_shared_from_this<ConnectOperation>,
         reactor_(context.reactor),
         address_(std::move(address)),
         on_connected_(std::move(on_connected)),
-        socket_(reactor_.get_io_context()) {
+        socket_(context.io_context),
+        event_(reactor_.get_poller(), [this] { handle_connect_result(); }) {
     reactor_.add_callback_owner(*this);
   }
   virtual ~ConnectOperation() = default;
@@ -209,18 +221,43 @@ class ConnectOperation : public std::enable_shared_from_this<ConnectOperation>,
 
  private:
   void connect_to(const std::vector<boost::asio::ip::address>& addresses, uint16_t port) {
-    std::vector<tcp::endpoint> endpoints;
-    endpoints.reserve(addresses.size());
-    for (const auto& address : addresses) endpoints.emplace_back(address, port);
-    const auto post_result = [self = shared_from_this()](const error_code& error,
-                                                         const tcp::endpoint& remote) {
-      self->reactor_.post([self, error, remote] {
-        if (!self->on_connected_) return;
-        if (error) return self->fail(error.message());
-        self->start_stream(remote);
-      });
-    };
-    boost::asio::async_connect(socket_, endpoints, post_result);
+    for (const auto& address : addresses) endpoints_.emplace_back(address, port);
+    error_ = boost::asio::error::not_found;
+    connect_to_next_endpoint();
+  }
+
+  void connect_to_next_endpoint() {
+    for (; !endpoints_.empty(); endpoints_.pop_front()) {
+      const tcp::endpoint& remote = endpoints_.front();
+      close_socket();
+      if (socket_.open(remote.protocol(), error_) || socket_.non_blocking(true, error_)) continue;
+      if (::connect(socket_.native_handle(), remote.data(), remote.size()) == 0 ||
+          errno == EINPROGRESS) {
+        watch_.emplace(reactor_.get_poller(), socket_.native_handle());
+        return watch_->wait_until_ready(IoDirection::Write, event_);
+      }
+      error_.assign(errno, boost::system::system_category());
+    }
+    event_.set_ready();
+  }
+
+  void handle_connect_result() {
+    if (endpoints_.empty()) return fail(error_.message());
+    watch_.reset();
+    int error_number = 0;
+    socklen_t size_bytes = sizeof(error_number);
+    getsockopt(socket_.native_handle(), SOL_SOCKET, SO_ERROR, &error_number, &size_bytes);
+    if (error_number == 0) return start_stream(endpoints_.front());
+    error_.assign(error_number, boost::system::system_category());
+    endpoints_.pop_front();
+    connect_to_next_endpoint();
+  }
+
+  void close_socket() {
+    event_.unlink();
+    watch_.reset();
+    error_code ignored;
+    socket_.close(ignored);
   }
 
   void start_stream(const tcp::endpoint& remote) {
@@ -257,8 +294,7 @@ class ConnectOperation : public std::enable_shared_from_this<ConnectOperation>,
     const auto self = shared_from_this();
     timer_.reset();
     stream_.reset();
-    error_code ignored;
-    socket_.close(ignored);
+    close_socket();
     std::exchange(on_connected_, nullptr)(std::move(result));
   }
 
@@ -267,7 +303,11 @@ class ConnectOperation : public std::enable_shared_from_this<ConnectOperation>,
   const std::string address_;
   std::string host_;
   Callback<absl::StatusOr<std::unique_ptr<Stream>>> on_connected_;
+  std::list<tcp::endpoint> endpoints_;  // The current one, and those that remain to be tried.
+  error_code error_;                    // Of the last one that failed.
   tcp::socket socket_;
+  std::optional<DescriptorWatch> watch_;
+  IoEvent event_;
   std::unique_ptr<SocketStream> stream_;
   std::unique_ptr<Timer> timer_;
 };
@@ -281,9 +321,9 @@ class SystemNetwork final : public Network {
     ASSIGN_OR_RETURN(const HostAndPort local, parse_address(address));
     try {
       const auto endpoints =
-          tcp::resolver(reactor_.get_io_context())
+          tcp::resolver(io_context_)
               .resolve(local.host, std::to_string(local.port), tcp::resolver::numeric_service);
-      tcp::acceptor acceptor(reactor_.get_io_context(), endpoints.begin()->endpoint(),
+      tcp::acceptor acceptor(io_context_, endpoints.begin()->endpoint(),
                              /*reuse_addr=*/true);
       acceptor.non_blocking(true);
       // Ends an incomplete handshake after 3 s instead of 63 s. The client may already have sent
@@ -324,7 +364,9 @@ class SystemNetwork final : public Network {
  private:
   SystemReactor& reactor_;
   const TlsContext* tls_;
-  ConnectContext connect_context_{reactor_, tls_};
+  // Asio only opens and configures the sockets. The reactor waits for them, so this never runs.
+  boost::asio::io_context io_context_{BOOST_ASIO_CONCURRENCY_HINT_UNSAFE};
+  ConnectContext connect_context_{reactor_, io_context_, tls_};
 };
 
 }  // namespace

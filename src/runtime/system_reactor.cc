@@ -1,8 +1,5 @@
 #include "runtime/system_reactor.h"
 
-#include <boost/asio/executor_work_guard.hpp>
-#include <boost/asio/post.hpp>
-
 #include <algorithm>
 #include <ctime>
 #include <thread>
@@ -38,7 +35,7 @@ Duration SystemReactor::read_thread_cpu_time() const { return read_clock(CLOCK_T
 // Created on demand, because clients read no files and a host has few AIO contexts.
 AsyncReader* SystemReactor::get_async_reader() {
   if (!std::exchange(has_requested_aio_, true)) {
-    if (auto reader = AioReader::create(io_context_); reader.ok()) {
+    if (auto reader = AioReader::create(poller_); reader.ok()) {
       aio_reader_ = *std::move(reader);
     } else {
       log_warning("reactor {} leaves its file reads to threads: {}", index_,
@@ -54,7 +51,7 @@ void SystemReactor::post(Callback<> task) {
     posted_tasks_.push_back(std::move(task));
     if (!std::exchange(is_sleeping_, false)) return;
   }
-  boost::asio::post(io_context_, [] {});
+  poller_.wake_up();
 }
 
 void SystemReactor::defer(Phase phase, Callback<> task) {
@@ -66,10 +63,8 @@ std::unique_ptr<Timer> SystemReactor::create_timer(Callback<> on_expiry) {
 }
 
 void SystemReactor::SystemTimer::schedule_at(MonotonicTime time) {
-  unlink();
   // A timer that reschedules itself in the past must wait for the next iteration.
-  deadline = std::max(time, reactor.last_expiry_time_ + 1ns);
-  reactor.timers_.insert(*this);
+  reactor.timers_.set_deadline(*this, std::max(time, reactor.last_expiry_time_ + 1ns));
 }
 
 void SystemReactor::request_stop() {
@@ -78,13 +73,11 @@ void SystemReactor::request_stop() {
 }
 
 void SystemReactor::run_loop() {
-  const auto work_guard = boost::asio::make_work_guard(io_context_);
   is_running_ = true;
   while (!is_stopping_) {
     poll_events();
     const MonotonicTime start_time = read_monotonic_clock();
-    reactor_meter.start_iteration(
-        start_time, timers_.empty() ? MonotonicTime::max() : timers_.begin()->deadline);
+    reactor_meter.start_iteration(start_time, timers_.get_first_deadline());
     run_ready_events();
     run_posted_tasks();
     run_timers();
@@ -109,29 +102,24 @@ void SystemReactor::finish_extended_iteration() {
 }
 
 void SystemReactor::poll_events() {
-  if (prepare_to_sleep()) {
-    const ReactorStateScope idle(ReactorState::Idle);
-    io_context_.run_one();
-    const std::lock_guard lock(post_mutex_);
-    is_sleeping_ = false;
-  }
-  io_context_.poll();
+  if (!prepare_to_sleep()) return poller_.poll_descriptors(/*should_sleep=*/false);
+  const ReactorStateScope idle(ReactorState::Idle);
+  poller_.poll_descriptors(/*should_sleep=*/true);
+  const std::lock_guard lock(post_mutex_);
+  is_sleeping_ = false;
 }
 
 bool SystemReactor::prepare_to_sleep() {
-  if (!ready_events_.empty() || !deferred_tasks_[0].empty() || !deferred_tasks_[1].empty()) {
+  if (poller_.has_events() || !deferred_tasks_[0].empty() || !deferred_tasks_[1].empty()) {
     return false;
   }
-  if (aio_reader_ && !aio_reader_->prepare_to_sleep()) return false;
-  if (!timers_.empty() && timers_.begin()->deadline < wakeup_time_) {
+  if (aio_reader_ && !aio_reader_->can_sleep()) return false;
+  // Armed only before sleeping, so that rescheduling a timer makes no system call.
+  if (const MonotonicTime deadline = timers_.get_first_deadline();
+      deadline < poller_.get_wake_up_time()) {
     time_.reset();
-    const Duration delay = timers_.begin()->deadline - get_time();
-    if (delay <= 0ns) return false;
-    wakeup_time_ = timers_.begin()->deadline;
-    wakeup_timer_.expires_after(delay);
-    wakeup_timer_.async_wait([this](const boost::system::error_code& error) {
-      if (!error) wakeup_time_ = MonotonicTime::max();
-    });
+    if (deadline <= get_time()) return false;
+    poller_.schedule_wake_up(deadline, get_time());
   }
   const std::lock_guard lock(post_mutex_);
   is_sleeping_ = posted_tasks_.empty();
@@ -146,7 +134,7 @@ bool SystemReactor::begin_callback() {
 
 void SystemReactor::run_ready_events() {
   IntrusiveList<IoEvent> events;
-  events.swap(ready_events_);
+  events.swap(poller_.get_ready_events());
   while (!events.empty() && begin_callback()) {
     IoEvent& event = events.front();
     events.pop_front();
@@ -165,9 +153,8 @@ void SystemReactor::run_posted_tasks() {
 void SystemReactor::run_timers() {
   time_.reset();
   last_expiry_time_ = get_time();
-  while (!timers_.empty() && timers_.begin()->deadline <= last_expiry_time_ && begin_callback()) {
-    SystemTimer& timer = *timers_.begin();
-    timer.unlink();
+  while (timers_.get_first_deadline() <= last_expiry_time_ && begin_callback()) {
+    auto& timer = static_cast<SystemTimer&>(timers_.pop_node());
     timer.on_expiry();
   }
 }
@@ -197,8 +184,7 @@ bool SystemReactor::discard_callbacks() {
     has_discarded |= !std::exchange(*tasks, {}).empty();
   }
   while (!timers_.empty()) {
-    SystemTimer& timer = *timers_.begin();
-    timer.unlink();
+    auto& timer = static_cast<SystemTimer&>(timers_.pop_node());
     const Callback<> discarded = std::move(timer.on_expiry);
   }
   while (!callback_owners_.empty()) {

@@ -1,13 +1,6 @@
-// The reactor of the system runtime. Asio reports readiness; its handlers only queue work, so that
-// one iteration handles each ready socket once and then runs the deferred phases.
+// The reactor of the system runtime. One iteration handles each ready socket once, and then runs
+// the deferred phases.
 #pragma once
-
-#include <utility>
-
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/steady_timer.hpp>
-#include <boost/intrusive/list.hpp>
-#include <boost/intrusive/set.hpp>
 
 #include <array>
 #include <atomic>
@@ -15,18 +8,17 @@
 #include <mutex>
 #include <optional>
 #include <random>
+#include <utility>
 #include <vector>
 
 #include "runtime/aio_reader.h"
 #include "runtime/core_scheduler.h"
 #include "runtime/network.h"
+#include "runtime/poller.h"
 #include "runtime/reactor.h"
+#include "runtime/timer_heap.h"
 
 namespace hivegraph {
-
-using AutoUnlink = boost::intrusive::link_mode<boost::intrusive::auto_unlink>;
-template <typename T>
-using IntrusiveList = boost::intrusive::list<T, boost::intrusive::constant_time_size<false>>;
 
 // An object that stores completions, which a stopping runtime must destroy.
 class CallbackOwner : public boost::intrusive::list_base_hook<AutoUnlink> {
@@ -36,32 +28,6 @@ class CallbackOwner : public boost::intrusive::list_base_hook<AutoUnlink> {
 
  protected:
   ~CallbackOwner() = default;
-};
-
-class SystemReactor;
-
-// Runs a callback in the I/O step of a reactor iteration. Destroying it cancels it.
-class IoEvent : public boost::intrusive::list_base_hook<AutoUnlink> {
- public:
-  IoEvent(SystemReactor& reactor, Callback<> on_ready)
-      : reactor_(reactor), on_ready_(std::move(on_ready)) {}
-  ~IoEvent() { *self_ = nullptr; }
-
-  void set_ready();
-
-  template <typename Socket>
-  void wait_for(Socket& socket, typename Socket::wait_type wait_type) {
-    socket.async_wait(wait_type, [self = self_](const boost::system::error_code&) {
-      if (*self) (*self)->set_ready();
-    });
-  }
-
-  void run_callback() { on_ready_(); }
-
- private:
-  SystemReactor& reactor_;
-  Callback<> on_ready_;
-  std::shared_ptr<IoEvent*> self_ = std::make_shared<IoEvent*>(this);
 };
 
 class SystemReactor final : public Reactor {
@@ -83,8 +49,7 @@ class SystemReactor final : public Reactor {
   AsyncReader* get_async_reader() override;
 
   void set_network(std::unique_ptr<Network> network) { network_ = std::move(network); }
-  boost::asio::io_context& get_io_context() { return io_context_; }
-  void add_ready_event(IoEvent& event) { ready_events_.push_back(event); }
+  Poller& get_poller() { return poller_; }
   void add_callback_owner(CallbackOwner& owner) { callback_owners_.push_back(owner); }
 
   void run_loop();
@@ -94,19 +59,20 @@ class SystemReactor final : public Reactor {
   bool discard_callbacks();
 
  private:
-  struct SystemTimer final : Timer, boost::intrusive::set_base_hook<AutoUnlink> {
+  struct SystemTimer final : Timer, TimerHeap::Node {
     SystemTimer(SystemReactor& owner, Callback<> callback)
         : reactor(owner), on_expiry(std::move(callback)) {}
+    ~SystemTimer() override { cancel(); }
 
     void schedule_at(MonotonicTime time) override;
     void schedule_after(Duration delay) override { schedule_at(reactor.get_time() + delay); }
-    void cancel() override { unlink(); }
-    bool is_scheduled() const override { return is_linked(); }
-    bool operator<(const SystemTimer& other) const { return deadline < other.deadline; }
+    void cancel() override {
+      if (is_in_heap()) reactor.timers_.erase_node(*this);
+    }
+    bool is_scheduled() const override { return is_in_heap(); }
 
     SystemReactor& reactor;
     Callback<> on_expiry;
-    MonotonicTime deadline;
   };
 
   void finish_extended_iteration();
@@ -127,17 +93,13 @@ class SystemReactor final : public Reactor {
   mutable std::optional<MonotonicTime> time_;
   mutable std::optional<WallTime> wall_time_;
 
-  IntrusiveList<IoEvent> ready_events_;
+  Poller poller_;
   IntrusiveList<CallbackOwner> callback_owners_;
-  boost::intrusive::multiset<SystemTimer, boost::intrusive::constant_time_size<false>> timers_;
+  TimerHeap timers_;
   MonotonicTime last_expiry_time_;
 
-  boost::asio::io_context io_context_{BOOST_ASIO_CONCURRENCY_HINT_UNSAFE_IO};
-  // Armed only before sleeping, so that rescheduling a timer makes no system call.
-  boost::asio::steady_timer wakeup_timer_{io_context_};
   Duration iteration_duration_{};
   MonotonicTime extended_iteration_end_;
-  MonotonicTime wakeup_time_ = MonotonicTime::max();
   std::unique_ptr<Network> network_;
   std::unique_ptr<AioReader> aio_reader_;
   bool has_requested_aio_ = false;
@@ -151,9 +113,5 @@ class SystemReactor final : public Reactor {
   std::vector<Callback<>> posted_tasks_;
   bool is_sleeping_ = false;
 };
-
-inline void IoEvent::set_ready() {
-  if (!is_linked()) reactor_.add_ready_event(*this);
-}
 
 }  // namespace hivegraph

@@ -2,13 +2,12 @@
 
 #include <fcntl.h>
 #include <openssl/rand.h>
+#include <sys/eventfd.h>
 #include <sys/resource.h>
 #include <unistd.h>
-#include <boost/asio/posix/stream_descriptor.hpp>
-#include <boost/asio/signal_set.hpp>
 
 #include <csignal>
-#include <list>
+#include <optional>
 
 #include "runtime/descriptor_budget.h"
 #include "runtime/reactor_pinner.h"
@@ -36,7 +35,6 @@ class ThreadedRuntime final : public SystemRuntime {
   ~ThreadedRuntime() override {
     request_stop(absl::OkStatus());
     release_pending_work();
-    if (termination_event_) termination_event_->release();
   }
 
   size_t get_reactor_count() const override { return reactors_.size(); }
@@ -97,16 +95,20 @@ class ThreadedRuntime final : public SystemRuntime {
   }
 
   void set_termination_handler(Callback<> handler) override {
-    termination_event_.emplace(reactors_[0]->get_io_context(), watch_termination_signals());
-    termination_event_->async_wait(
-        boost::asio::posix::stream_descriptor::wait_read,
-        [this, handler = std::move(handler)](const boost::system::error_code& error) mutable {
-          if (!error) reactors_[0]->post(std::move(handler));
-        });
+    termination_listener_.emplace(reactors_[0]->get_poller(), watch_termination_signals(),
+                                  [this, handler = std::move(handler)]() mutable {
+                                    if (handler)
+                                      reactors_[0]->post(std::exchange(handler, nullptr));
+                                  });
   }
 
   void set_reload_handler(Callback<> handler) override {
-    add_signal_handler({SIGHUP}, std::move(handler));
+    const int descriptor = watch_reload_signals();
+    reload_listener_.emplace(reactors_[0]->get_poller(), descriptor,
+                             [descriptor, handler = std::move(handler)]() mutable {
+                               if (eventfd_t count = 0; eventfd_read(descriptor, &count) == 0)
+                                 handler();
+                             });
   }
 
   absl::Status reload_tls_files() override { return tls_ ? tls_->load_files() : absl::OkStatus(); }
@@ -116,28 +118,23 @@ class ThreadedRuntime final : public SystemRuntime {
   }
 
  private:
-  struct SignalHandler {
-    SignalHandler(boost::asio::io_context& context, Callback<> callback)
-        : signals(context), on_signal(std::move(callback)) {}
+  // Calls `on_edge` on the poller's reactor whenever `descriptor` becomes readable.
+  class EdgeListener {
+   public:
+    EdgeListener(Poller& poller, int descriptor, Callback<> on_edge)
+        : watch_(poller, descriptor),
+          event_(poller, [this, on_edge = std::move(on_edge)]() mutable {
+            watch_.record_blocked(IoDirection::Read);
+            watch_.wait_until_ready(IoDirection::Read, event_);
+            on_edge();
+          }) {
+      watch_.wait_until_ready(IoDirection::Read, event_);
+    }
 
-    boost::asio::signal_set signals;
-    Callback<> on_signal;
+   private:
+    DescriptorWatch watch_;
+    IoEvent event_;
   };
-
-  void add_signal_handler(std::initializer_list<int> signal_numbers, Callback<> on_signal) {
-    SignalHandler& handler =
-        signal_handlers_.emplace_back(reactors_[0]->get_io_context(), std::move(on_signal));
-    for (const int signal_number : signal_numbers) handler.signals.add(signal_number);
-    wait_for_signal(handler);
-  }
-
-  void wait_for_signal(SignalHandler& handler) {
-    handler.signals.async_wait([this, &handler](const boost::system::error_code& error, int) {
-      if (error) return;
-      reactors_[0]->post([&handler] { handler.on_signal(); });
-      wait_for_signal(handler);
-    });
-  }
 
   void release_pending_work() {
     for (const auto& pool : pools_) pool->join_threads();
@@ -150,8 +147,8 @@ class ThreadedRuntime final : public SystemRuntime {
 
   std::unique_ptr<TlsContext> tls_;
   std::vector<std::unique_ptr<SystemReactor>> reactors_;
-  std::list<SignalHandler> signal_handlers_;
-  std::optional<boost::asio::posix::stream_descriptor> termination_event_;
+  std::optional<EdgeListener> reload_listener_;
+  std::optional<EdgeListener> termination_listener_;
 
   std::mutex mutex_;
   std::vector<std::unique_ptr<ThreadPool>> pools_;

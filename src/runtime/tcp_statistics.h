@@ -1,4 +1,4 @@
-// Separate from socket_stream.cc because <linux/tcp.h> conflicts with Asio's <netinet/tcp.h>.
+// Separate from socket_stream.cc because <linux/tcp.h> conflicts with <netinet/tcp.h>.
 #pragma once
 
 #include "base/types.h"

@@ -13,6 +13,7 @@ namespace hivegraph {
 namespace {
 
 std::atomic<int> event_descriptor = -1;
+std::atomic<int> reload_descriptor = -1;
 std::atomic<bool> has_signal = false;
 std::atomic<bool> terminates_immediately = false;
 
@@ -22,15 +23,28 @@ void handle_signal(int /*signal_number*/) {
   eventfd_write(event_descriptor, 1);
 }
 
+void handle_reload_signal(int /*signal_number*/) { eventfd_write(reload_descriptor, 1); }
+
+int create_event_descriptor() {
+  const int descriptor = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
+  HIVEGRAPH_CHECK(descriptor >= 0, "eventfd failed with errno={}", errno);
+  return descriptor;
+}
+
 }  // namespace
 
 int watch_termination_signals() {
   static const int descriptor = [] {
-    event_descriptor = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
-    HIVEGRAPH_CHECK(event_descriptor >= 0, "eventfd failed with errno={}", errno);
+    event_descriptor = create_event_descriptor();
     for (const int signal_number : {SIGTERM, SIGINT}) std::signal(signal_number, handle_signal);
     return event_descriptor.load();
   }();
+  return descriptor;
+}
+
+int watch_reload_signals() {
+  static const int descriptor = reload_descriptor = create_event_descriptor();
+  std::signal(SIGHUP, handle_reload_signal);
   return descriptor;
 }
 

@@ -9,6 +9,9 @@ int watch_termination_signals();
 
 bool has_termination_signal();
 
+// The same for SIGHUP. The result is an eventfd that counts the signals, and the caller reads it.
+int watch_reload_signals();
+
 // While it exists, an earlier or later signal ends the process at once with status 0. That is for
 // long blocking work that is safe against a crash, while the process serves nobody.
 class ImmediateTerminationScope {

@@ -77,6 +77,8 @@ bool TlsSession::has_buffered_input() const {
   return !read_status_.ok() || SSL_has_pending(session_) == 1;
 }
 
+bool TlsSession::needs_input() const { return SSL_want_read(session_); }
+
 IoResult TlsSession::get_failure(int return_code) {
   switch (SSL_get_error(session_, return_code)) {
     case SSL_ERROR_WANT_READ:

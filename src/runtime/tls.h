@@ -37,6 +37,8 @@ class TlsSession {
   void send_close_notification();
   // Whether a read can complete although the socket is not readable.
   bool has_buffered_input() const;
+  // Whether the last operation has stopped because the socket had no more input.
+  bool needs_input() const;
 
  private:
   IoResult get_failure(int return_code);

@@ -10,10 +10,13 @@ namespace hivegraph::trace {
 // reports when the last byte arrived, and the earlier bytes are assumed to have arrived evenly.
 class SocketWait {
  public:
-  void record_read(const Stream& stream, size_t size_bytes, MonotonicTime now) {
-    read_time_ = now;
+  // The read was postponed for up to `max_delay` after the previous one.
+  void record_read(const Stream& stream, size_t size_bytes, MonotonicTime now,
+                   Duration max_delay = {}) {
+    const Duration delay = std::min(now - std::exchange(read_time_, now), max_delay);
     size_bytes_ = size_bytes;
-    last_byte_wait_ = first_byte_wait_ = reactor_meter.estimate_input_wait(now);
+    last_byte_wait_ = first_byte_wait_ =
+        std::max(reactor_meter.estimate_input_wait(now), delay / 2);
     if (last_byte_wait_ < min_measured_wait || now < next_measurement_time_) [[likely]]
       return;
     next_measurement_time_ = now + min_measurement_interval;

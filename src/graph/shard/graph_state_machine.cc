@@ -202,6 +202,14 @@ uint8_t GraphStateMachine::update_relay_count(const ReadRequest& request) {
   return load >= 1 ? static_cast<uint8_t>(std::min(load + 1, double{UINT8_MAX})) : 0;
 }
 
+void GraphStateMachine::prefetch_read(const kv::Request& request) const {
+  if (request.key.size() < section_key_size_bytes) return;
+  const Section section = Section::from_key(request.key);
+  if (section.get_kind() == SectionKind::Forward) {
+    state_.intents.prefetch_source_bucket(section.get_vertex_hash());
+  }
+}
+
 void GraphStateMachine::prefetch_write(const kv::Request& request, ByteBuffer& prefixes) {
   prefetch_bytes(coordinator_.get(), sizeof(Coordinator));
   if (load_value<WriteStep>(request.payload.data()) != WriteStep::Begin) return;

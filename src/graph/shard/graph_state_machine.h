@@ -39,6 +39,7 @@ class GraphStateMachine final : public kv::StateMachine {
   void start_serving() override;
   void stop_serving() override;
   kv::Progress execute_read(const kv::Request& request) override;
+  void prefetch_read(const kv::Request& request) const override;
   void prefetch_write(const kv::Request& request, ByteBuffer& prefixes) override;
   void receive_write(const kv::Request& request) override;
   ClusterTime get_expiry(std::string_view command) const override;

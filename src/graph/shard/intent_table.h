@@ -104,6 +104,10 @@ class IntentTable {
     __builtin_prefetch(&buckets_[get_bucket_index(ById, last_id_ + 1)]);
   }
 
+  void prefetch_source_bucket(uint64_t vertex_hash) const {
+    if (!empty()) __builtin_prefetch(&buckets_[get_bucket_index(BySource, vertex_hash)]);
+  }
+
   void prefetch_bucket(IntentId id) const {
     if (!empty()) __builtin_prefetch(&buckets_[get_bucket_index(ById, static_cast<uint64_t>(id))]);
   }

@@ -4,10 +4,11 @@
 
 namespace hivegraph::kv {
 
-void LogBatcher::add_record(const LogRecord& record, uint64_t write_sequence) {
-  append_log_record(records_, record);
+void LogBatcher::add_record(const LogRecord& record, const raft::Output& output) {
+  append_log_record(records_, record, output.entries);
   ++record_count_;
-  pending_writes_.push_back({record.name, record.log_sequence, write_sequence});
+  pending_writes_.push_back({record.name, record.log_sequence, output.write_sequence,
+                             record.hard_state.vote == record.name.replica});
 }
 
 size_t LogBatcher::flush_records() {
@@ -24,22 +25,30 @@ size_t LogBatcher::flush_records() {
   return size_bytes;
 }
 
+// The cache misses of a group of replicas overlap.
 void LogBatcher::complete_writes(size_t write_count, Duration sync_duration) {
-  constexpr size_t prefetch_distance = 4;
-  for (; write_count > 0; --write_count, pending_writes_.pop_front()) {
-    if (write_count > 2 * prefetch_distance) {
-      replicas_.prefetch_lookup(pending_writes_[2 * prefetch_distance].name.shard);
+  constexpr size_t group_size = 16;
+  while (write_count > 0) {
+    const size_t count = std::min(write_count, group_size);
+    if (replicas_.exceeds_cpu_cache()) prefetch_replicas(count);
+    write_count -= count;
+    for (size_t index = 0; index < count; ++index, pending_writes_.pop_front()) {
+      const PendingWrite write = pending_writes_.front();
+      Replica* replica = replicas_.find_replica(write.name.shard);
+      if (replica && replica->get_name().replica == write.name.replica) {
+        replica->on_persisted(write.log_sequence, write.write_sequence, sync_duration);
+      }
     }
-    if (write_count > prefetch_distance) {
-      const ShardId upcoming_shard = pending_writes_[prefetch_distance].name.shard;
-      if (const Replica* upcoming = replicas_.find_replica(upcoming_shard))
-        upcoming->prefetch_raft_state();
-    }
-    const PendingWrite& write = pending_writes_.front();
+  }
+}
+
+void LogBatcher::prefetch_replicas(size_t write_count) const {
+  for (size_t index = 0; index < write_count; ++index) {
+    const PendingWrite& write = pending_writes_[index];
     Replica* replica = replicas_.find_replica(write.name.shard);
-    if (replica && replica->get_name().replica == write.name.replica) {
-      replica->on_persisted(write.log_sequence, write.write_sequence, sync_duration);
-    }
+    if (!replica) continue;
+    replica->prefetch_raft_state();
+    if (write.is_candidate) replica->get_raft().prefetch_leader_state();
   }
 }
 

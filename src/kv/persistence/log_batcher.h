@@ -1,7 +1,6 @@
 #pragma once
 
-#include <deque>
-
+#include "base/inlined_queue.h"
 #include "kv/persistence/log_retainer.h"
 
 namespace hivegraph::kv {
@@ -12,7 +11,7 @@ class LogBatcher {
   LogBatcher(Reactor& reactor, storage::Log& log, ReplicaSet& replicas, LogRetainer& retainer)
       : reactor_(reactor), log_(log), replicas_(replicas), retainer_(retainer) {}
 
-  void add_record(const LogRecord& record, uint64_t write_sequence);
+  void add_record(const LogRecord& record, const raft::Output& output);
   // Appends the added records to the log, and returns their size.
   size_t flush_records();
 
@@ -21,9 +20,11 @@ class LogBatcher {
     ReplicaName name;
     uint64_t log_sequence;
     uint64_t write_sequence;
+    bool is_candidate;  // The replica has voted for itself in its term, and so probably leads.
   };
 
   void complete_writes(size_t write_count, Duration sync_duration);
+  void prefetch_replicas(size_t write_count) const;
 
   Reactor& reactor_;
   storage::Log& log_;
@@ -31,7 +32,7 @@ class LogBatcher {
   LogRetainer& retainer_;
   ByteBuffer records_;
   size_t record_count_ = 0;
-  std::deque<PendingWrite> pending_writes_;
+  InlinedQueue<PendingWrite, 1, 1024> pending_writes_;
 };
 
 }  // namespace hivegraph::kv

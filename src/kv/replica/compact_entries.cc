@@ -3,9 +3,9 @@
 #include "base/varint.h"
 
 namespace hivegraph::kv {
+namespace {
 
-void append_compact_entries(ByteBuffer& output, raft::Position base,
-                            const std::vector<raft::Entry>& entries) {
+void append_entries(ByteBuffer& output, raft::Position base, const auto& entries) {
   append_varints(output, entries.size());
   for (const raft::Entry& entry : entries) {
     append_varints(output, entry.position.term ^ base.term, entry.position.index - base.index,
@@ -13,6 +13,17 @@ void append_compact_entries(ByteBuffer& output, raft::Position base,
     if (entry.payload) output.append(*entry.payload);
     base = entry.position;
   }
+}
+
+}  // namespace
+
+void append_compact_entries(ByteBuffer& output, raft::Position base,
+                            const std::vector<raft::Entry>& entries) {
+  append_entries(output, base, entries);
+}
+
+void append_compact_entries(ByteBuffer& output, raft::Position base, raft::EntryRange entries) {
+  append_entries(output, base, entries);
 }
 
 void read_compact_entries(ByteReader& input, raft::Position base,

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "base/bytes.h"
-#include "raft/types.h"
+#include "raft/log.h"
 
 namespace hivegraph::kv {
 
@@ -12,6 +12,7 @@ namespace hivegraph::kv {
 // of the same term that directly follows it has 4 bytes of overhead.
 void append_compact_entries(ByteBuffer& output, raft::Position base,
                             const std::vector<raft::Entry>& entries);
+void append_compact_entries(ByteBuffer& output, raft::Position base, raft::EntryRange entries);
 void read_compact_entries(ByteReader& input, raft::Position base,
                           std::vector<raft::Entry>& entries);
 

@@ -21,7 +21,7 @@ void read_compact_record(ByteReader& input, LogRecord& record) {
 
 }  // namespace
 
-void append_log_record(ByteBuffer& output, const LogRecord& record) {
+void append_log_record(ByteBuffer& output, const LogRecord& record, raft::EntryRange log_entries) {
   const raft::HardState& state = record.hard_state;
   const bool has_full_state = state != raft::HardState{state.term, state.vote};
   if (output.empty()) output.append(compact_prefix);
@@ -29,7 +29,9 @@ void append_log_record(ByteBuffer& output, const LogRecord& record) {
   append_varints(output, record.name.replica, record.name.lane, record.log_sequence, state.term,
                  state.vote, record.commit_index, has_full_state);
   if (has_full_state) append_encoded(output, state);
-  append_compact_entries(output, {state.term, record.commit_index}, record.entries);
+  const raft::Position base{state.term, record.commit_index};
+  log_entries.empty() ? append_compact_entries(output, base, record.entries)
+                      : append_compact_entries(output, base, log_entries);
 }
 
 absl::Status visit_log_records(std::string_view bytes,

@@ -7,11 +7,14 @@
 #include <absl/functional/function_ref.h>
 
 #include "kv/replica/records.h"
+#include "raft/log.h"
 
 namespace hivegraph::kv {
 
 // `output` must be empty or hold only earlier results of this function.
-void append_log_record(ByteBuffer& output, const LogRecord& record);
+// Unless `log_entries` is empty, it replaces `record.entries`.
+void append_log_record(ByteBuffer& output, const LogRecord& record,
+                       raft::EntryRange log_entries = {});
 
 // Returns the first error of `visit`, or Internal if `bytes` is malformed.
 absl::Status visit_log_records(std::string_view bytes,

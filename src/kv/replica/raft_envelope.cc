@@ -13,13 +13,14 @@ struct Flags {
   uint8_t has_replicated_index : 1;
   uint8_t has_rare_fields : 1;
   uint8_t relation : 2;
-  uint8_t reserved : 2;
+  uint8_t has_position_in_term : 1;  // The position's term equals the message's, and is omitted.
+  uint8_t reserved : 1;
 };
 
 }  // namespace
 
 // The indexes of a message are close to each other, so their XOR is small.
-void append_raft_envelope(ByteBuffer& output, const RaftEnvelope& envelope) {
+void append_raft_envelope(ByteBuffer& output, const OutgoingEnvelope& envelope) {
   const raft::Message& message = envelope.message;
   const raft::Index index = message.position.index;
   const Flags flags{.is_quarantined = message.is_quarantined,
@@ -27,12 +28,13 @@ void append_raft_envelope(ByteBuffer& output, const RaftEnvelope& envelope) {
                     .has_replicated_index = envelope.replicated_index != 0,
                     .has_rare_fields = message.report_token != 0 || envelope.vote_epoch != 0 ||
                                        envelope.descriptor != nullptr,
-                    .relation = static_cast<uint8_t>(message.relation)};
+                    .relation = static_cast<uint8_t>(message.relation),
+                    .has_position_in_term = message.position.term == message.term};
   output.append_value(envelope.shard);
   output.append_value(flags);
   append_varints(output, message.kind, envelope.lane, message.from.replica, message.to.replica,
-                 message.term, message.position.term, index, message.commit_index ^ index,
-                 message.sequence);
+                 message.term, index, message.commit_index ^ index, message.sequence);
+  if (!flags.has_position_in_term) append_varints(output, message.position.term);
   if (message.kind == raft::MessageKind::AppendAccepted) append_varints(output, envelope.sync_us);
   if (flags.has_durable_index) append_varints(output, message.durable_index ^ index);
   if (flags.has_replicated_index) append_varints(output, envelope.replicated_index ^ index);
@@ -40,7 +42,9 @@ void append_raft_envelope(ByteBuffer& output, const RaftEnvelope& envelope) {
     append_varints(output, message.report_token, envelope.vote_epoch);
     append_encoded(output, envelope.descriptor);
   }
-  append_compact_entries(output, message.position, message.entries);
+  envelope.log_entries.empty()
+      ? append_compact_entries(output, message.position, message.entries)
+      : append_compact_entries(output, message.position, envelope.log_entries);
 }
 
 void read_raft_envelope(ByteReader& input, RaftEnvelope& envelope) {
@@ -51,7 +55,8 @@ void read_raft_envelope(ByteReader& input, RaftEnvelope& envelope) {
   message.is_quarantined = flags.is_quarantined;
   message.relation = static_cast<raft::LogRelation>(flags.relation);
   read_varints(input, message.kind, envelope.lane, message.from.replica, message.to.replica,
-               message.term, message.position.term, index, message.commit_index, message.sequence);
+               message.term, index, message.commit_index, message.sequence);
+  message.position.term = flags.has_position_in_term ? message.term : read_varint(input);
   message.commit_index ^= index;
   envelope.sync_us = message.kind == raft::MessageKind::AppendAccepted ? read_varint(input) : 0;
   message.durable_index = flags.has_durable_index ? read_varint(input) ^ index : 0;

@@ -32,7 +32,7 @@ RaftTransport::RaftTransport(Reactor& reactor, rpc::Endpoint& endpoint, size_t r
   });
 }
 
-void RaftTransport::send_envelope(const RaftEnvelope& envelope) {
+void RaftTransport::send_envelope(const OutgoingEnvelope& envelope) {
   const NodeId node = envelope.message.to.node;
   const auto entry = batches_.find(node);
   if (entry == batches_.end()) [[unlikely]] {

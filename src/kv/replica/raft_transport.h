@@ -20,7 +20,7 @@ class RaftTransport {
 
   RaftTransport(Reactor& reactor, rpc::Endpoint& endpoint, size_t reactor_count, Receiver receiver);
 
-  void send_envelope(const RaftEnvelope& envelope);
+  void send_envelope(const OutgoingEnvelope& envelope);
 
  private:
   void send_batch(rpc::Address destination, size_t receiver_reactor_count, std::string_view batch);
@@ -35,7 +35,7 @@ class RaftTransport {
   // One for each reactor of a node. Their number is known from that node's last message.
   absl::flat_hash_map<NodeId, std::vector<ByteBuffer>> batches_;
   std::vector<rpc::Address> pending_destinations_;
-  std::array<RaftEnvelope, 8> received_envelopes_;
+  std::array<RaftEnvelope, 16> received_envelopes_;
 };
 
 }  // namespace hivegraph::kv

@@ -84,6 +84,7 @@ void ReadConfirmer::execute_reads() {
     RowPrefetcher prefetcher;
     for (const ReceivedRequest& received : requests) {
       if (const Group* group = find_group(received.shard)) {
+        group->machine->prefetch_read(received.request);
         prefetcher.add_key(*group->replica->find_rows(), received.request.key);
       }
     }

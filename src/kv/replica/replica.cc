@@ -13,6 +13,9 @@ namespace {
 // A replica defends only the entries that it knows to be committed, so that knowledge must outlast
 // a restart. A busy shard logs it with its next entry.
 constexpr Duration commit_record_delay = 100ms;
+// Deadlines are rounded down to a multiple of this, so that the records of many shards share a
+// sync.
+constexpr Duration commit_record_interval = 25ms;
 
 // A shard is frozen on all members before a merge absorbs it. Otherwise only a forced recovery
 // supersedes it, and its leader must replace any other route; see
@@ -32,10 +35,10 @@ Replica::Replica(StoreContext& context, ReplicaHost& host, ReplicaRecord record,
     : context_(context),
       host_(host),
       name_(record.name),
-      descriptor_index_(record.raft.base.index),
       initial_log_sequence_(record.log_sequence),
       log_sequence_(record.log_sequence),
       logged_commit_index_(record.raft.commit_index),
+      apply_batch_(record.raft.base.index + record.raft.entries.size()),
       detached_log_(detach_log(record)),
       raft_(host, {name_.replica, context.get_node()}, std::move(record.raft)),
       applier_(context, *this, raft_, record.state.value_or(ShardState{}), rows),
@@ -43,7 +46,8 @@ Replica::Replica(StoreContext& context, ReplicaHost& host, ReplicaRecord record,
         timer_deadline_ = MonotonicTime::max();
         if (context_.is_started()) deliver_to_raft([](raft::Raft& raft) { raft.on_deadline(); });
         schedule_processing();
-      })) {
+      })),
+      descriptor_index_(raft_.get_base_index()) {
   has_leader_role_ = rows.get_role() == slices::ShardRole::Leader;
   if (!record.state) return;
   if (!context.is_started()) raft_.mark_restarted();
@@ -56,14 +60,14 @@ Replica::Replica(StoreContext& context, ReplicaHost& host, ReplicaRecord record,
 // The leader refers to members that follow it.
 Replica::~Replica() { leader_.reset(); }
 
-Replica::DetachedLog Replica::detach_log(ReplicaRecord& record) {
+std::unique_ptr<const Replica::DetachedLog> Replica::detach_log(ReplicaRecord& record) {
   if (record.state) return {};
   raft::PersistentState& state = record.raft;
   if (!state.entries.empty()) {
     state.hard_state.vote_floor =
         std::max(state.hard_state.vote_floor, state.entries.back().position);
   }
-  return {std::exchange(state.entries, {}), state.commit_index};
+  return std::make_unique<DetachedLog>(std::exchange(state.entries, {}), state.commit_index);
 }
 
 Route Replica::get_route() const {
@@ -81,7 +85,7 @@ bool Replica::is_term_confirmation(const raft::Message& message) const {
 }
 
 void Replica::receive_envelope(rpc::Address source, RaftEnvelope& envelope) {
-  if (envelope.replicated_index != 0) discard_replicated_entries(envelope.replicated_index);
+  if (envelope.replicated_index != 0) replicated_index_ = envelope.replicated_index;
   if (envelope.vote_epoch != 0 && leader_ && is_term_confirmation(envelope.message) &&
       raft_.is_quorum_with(envelope.message.from)) {
     host_.get_read_confirmer().add_witness(*this, source, envelope.vote_epoch);
@@ -108,7 +112,7 @@ void Replica::on_acknowledgment(raft::Index previous_commit_index) {
   }
 }
 
-void Replica::receive_raft_message(raft::Message message) {
+void Replica::receive_raft_message(raft::Message&& message) {
   if (leader_ && message.kind == raft::MessageKind::AppendAccepted) {
     const raft::Index commit_index = raft_.get_commit_index();
     raft_.receive_message(std::move(message));
@@ -137,7 +141,10 @@ bool Replica::ensure_uncommitted_entries_saved() {
 bool Replica::is_commit_record_due() {
   if (raft_.get_commit_index() <= logged_commit_index_) return false;
   const MonotonicTime now = context_.reactor.get_time();
-  commit_record_deadline_ = std::min(commit_record_deadline_, now + commit_record_delay);
+  if (commit_record_deadline_ == MonotonicTime::max()) {
+    commit_record_deadline_ =
+        now + commit_record_delay - (now.time_since_epoch() % commit_record_interval);
+  }
   return now >= commit_record_deadline_;
 }
 
@@ -206,10 +213,35 @@ void Replica::prefetch_leader_state() const {
   leader_->prefetch_state();
 }
 
+void Replica::prefetch_responders() const {
+  if (const ShardServer* server = leader_ ? leader_->get_server() : nullptr) {
+    server->prefetch_responders();
+  }
+}
+
+bool Replica::can_postpone_apply() const {
+  return !raft_.is_leader() && raft_.get_leader_node() != NodeId{} && !is_successor_ &&
+         !is_fenced_ && !has_apply_backlog_ &&
+         !apply_batch_.is_due(context_.apply_batch_limits, context_.reactor.get_time());
+}
+
+void Replica::apply_entries() {
+  applier_.apply_entries();
+  apply_batch_.start_next_batch(get_applied_index());
+  if (const raft::Index index = std::exchange(replicated_index_, 0))
+    discard_replicated_entries(index);
+}
+
 void Replica::process_events() {
   if (is_suspended_) return;
   trace_commits();
-  applier_.apply_entries();
+  const bool is_apply_postponed = can_postpone_apply();
+  if (is_apply_postponed) {
+    apply_batch_.postpone_commits(raft_.get_commit_index(),
+                                  context_.reactor.get_time() + context_.apply_batch_limits.delay);
+  } else {
+    apply_entries();
+  }
   if (!context_.is_started() || is_fenced_) {
     is_scheduled_ = false;
     return;
@@ -221,13 +253,15 @@ void Replica::process_events() {
   is_scheduled_ = false;
   flush_raft_output(/*force_log_record=*/is_commit_record_due());
   update_leadership();
-  if (applier_.has_new_commits() || (leader_ && leader_->has_ready_work())) {
+  if ((is_apply_postponed ? !can_postpone_apply() : applier_.has_new_commits()) ||
+      (leader_ && leader_->has_ready_work())) {
     schedule_processing();
   }
   if (leader_) discard_replicated_entries(get_replicated_index());
-  has_apply_backlog_ = has_unapplied_commits();
+  has_apply_backlog_ = !is_apply_postponed && has_unapplied_commits();
   has_waiting_operation_ = leader_ && leader_->has_waiting_operation();
-  schedule_timer(std::min(raft_.get_deadline(), commit_record_deadline_));
+  schedule_timer(
+      std::min({raft_.get_deadline(), commit_record_deadline_, apply_batch_.get_deadline()}));
   if (leader_) schedule_timer(leader_->get_deadline());
 }
 
@@ -289,34 +323,38 @@ void Replica::resign_leadership() {
   leader_.reset();
 }
 
-void Replica::flush_raft_output(bool force_log_record) {
-  raft::Output output = raft_.take_output();
-  const raft::Index replicated_index = raft_.is_leader() ? get_replicated_index() : 0;
-  for (raft::Message& message : output.messages) {
-    RaftEnvelope envelope{name_.shard, name_.lane, std::move(message), replicated_index};
-    if (envelope.message.kind == raft::MessageKind::PreVote ||
-        envelope.message.kind == raft::MessageKind::Report) {
-      envelope.descriptor = std::make_shared<const ShardDescriptor>(get_descriptor());
-    }
-    // The epoch has risen if the term has changed since the message was created.
-    if (is_term_confirmation(envelope.message)) {
-      envelope.vote_epoch = host_.get_read_confirmer().get_vote_epoch();
-    }
-    if (envelope.message.kind == raft::MessageKind::AppendAccepted)
-      envelope.sync_us = last_sync_us_;
-    host_.send_envelope(envelope);
+void Replica::send_raft_message(const raft::Message& message, raft::EntryRange log_entries,
+                                raft::Index replicated_index) {
+  OutgoingEnvelope envelope{name_.shard, name_.lane, message, log_entries, replicated_index};
+  if (message.kind == raft::MessageKind::PreVote || message.kind == raft::MessageKind::Report) {
+    envelope.descriptor = std::make_shared<const ShardDescriptor>(get_descriptor());
   }
+  // The epoch has risen if the term has changed since the message was created.
+  if (is_term_confirmation(message)) {
+    envelope.vote_epoch = host_.get_read_confirmer().get_vote_epoch();
+  }
+  if (message.kind == raft::MessageKind::AppendAccepted) envelope.sync_us = last_sync_us_;
+  host_.send_envelope(envelope);
+}
+
+void Replica::flush_raft_output(bool force_log_record) {
+  std::optional<raft::Index> replicated_index;
+  const raft::Output output =
+      raft_.take_output([&](const raft::Message& message, raft::EntryRange log_entries) {
+        if (!replicated_index) replicated_index = raft_.is_leader() ? get_replicated_index() : 0;
+        send_raft_message(message, log_entries, *replicated_index);
+      });
   if (output.write_sequence != 0 || force_log_record) {
     for (const raft::Entry& entry : output.entries) {
+      apply_batch_.add_entry(entry);
       if (entry.kind == raft::EntryKind::Configuration)
         host_.get_read_confirmer().remove_witnesses(name_.shard);
     }
     has_changed_ = true;
     logged_commit_index_ = raft_.get_commit_index();
     commit_record_deadline_ = MonotonicTime::max();
-    host_.append_log_record({name_, ++log_sequence_, raft_.get_hard_state(),
-                             raft_.get_commit_index(), std::move(output.entries)},
-                            output.write_sequence);
+    host_.append_log_record(
+        {name_, ++log_sequence_, raft_.get_hard_state(), raft_.get_commit_index()}, output);
   }
   for (const raft::Peer& peer : output.snapshot_requests) host_.send_snapshot(*this, peer);
 }
@@ -372,8 +410,8 @@ ReplicaRecord Replica::export_record() {
   return {name_,
           log_sequence_,
           {.hard_state = raft_.get_hard_state(),
-           .entries = detached_log_.entries,
-           .commit_index = detached_log_.commit_index}};
+           .entries = detached_log_->entries,
+           .commit_index = detached_log_->commit_index}};
 }
 
 StoredReplica Replica::export_replica() {

@@ -22,9 +22,10 @@ class ReplicaHost : public raft::Environment {
  public:
   // Calls Replica::process_events in this reactor iteration.
   virtual void schedule_replica(ShardId shard) = 0;
-  // Calls Replica::on_persisted once `record` is durable, unless the replica was replaced.
-  virtual void append_log_record(const LogRecord& record, uint64_t write_sequence) = 0;
-  virtual void send_envelope(const RaftEnvelope& envelope) = 0;
+  // Calls Replica::on_persisted once `record` and the entries of `output` are durable, unless the
+  // replica was replaced.
+  virtual void append_log_record(const LogRecord& record, const raft::Output& output) = 0;
+  virtual void send_envelope(const OutgoingEnvelope& envelope) = 0;
   virtual ReadConfirmer& get_read_confirmer() = 0;
 
   virtual Replica* find_replica(ShardId shard) = 0;
@@ -74,7 +75,7 @@ class Replica final : public Shard, private EntryApplier::Owner {
     on_raft_input();
   }
   void receive_envelope(rpc::Address source, RaftEnvelope& envelope);
-  void receive_raft_message(raft::Message message);
+  void receive_raft_message(raft::Message&& message);
   // Frees the applied entries up to `replicated_index`, which no member will ask for again.
   void discard_replicated_entries(raft::Index replicated_index);
   // Frees the entries up to `index`, which must be applied, after the retained log has copied them.
@@ -94,6 +95,8 @@ class Replica final : public Shard, private EntryApplier::Owner {
   }
   void schedule_timer(MonotonicTime deadline) override;
   void process_events();
+  // Whether process_events() would leave the committed entries for a later ApplyBatch.
+  bool can_postpone_apply() const;
   size_t get_unapplied_size_bytes() const { return applier_.get_unapplied_size_bytes(); }
   // Whether it is neither suspended nor damaged, and so applies committed entries that remain.
   bool is_applying() const {
@@ -143,7 +146,7 @@ class Replica final : public Shard, private EntryApplier::Owner {
   void detach_rows() { applier_.detach_rows(); }
 
   // Among hundreds of replicas, few are in the CPU cache. These start loading the state that a
-  // read, an input of Raft and process_events() use. Only the last reads the object itself.
+  // read, an input of Raft and process_events() use. Only the last two read the object itself.
   void prefetch_read_state() const {
     __builtin_prefetch(this);
     applier_.prefetch_read_state();
@@ -154,6 +157,7 @@ class Replica final : public Shard, private EntryApplier::Owner {
   }
   void prefetch_applier_state() const { prefetch_range(&applier_, &watched_nodes_); }
   void prefetch_leader_state() const;
+  void prefetch_responders() const;
 
   // Shard
   Reactor& get_reactor() override { return context_.reactor; }
@@ -183,7 +187,7 @@ class Replica final : public Shard, private EntryApplier::Owner {
     raft::Index commit_index = 0;
   };
 
-  static DetachedLog detach_log(ReplicaRecord& record);
+  static std::unique_ptr<const DetachedLog> detach_log(ReplicaRecord& record);
   ShardServer* find_server() override;
   ShardServer& get_server();
   // Whether `message` shows that its sender is in this replica's term and counts toward a quorum.
@@ -192,6 +196,9 @@ class Replica final : public Shard, private EntryApplier::Owner {
   bool is_commit_record_due();
   void on_raft_input();
   void trace_commits();
+  void apply_entries();
+  void send_raft_message(const raft::Message& message, raft::EntryRange log_entries,
+                         raft::Index replicated_index);
   // Half of a replica's inputs are acknowledgments that commit nothing, and need no processing.
   void on_acknowledgment(raft::Index previous_commit_index);
   void update_leadership();
@@ -228,19 +235,21 @@ class Replica final : public Shard, private EntryApplier::Owner {
   uint32_t last_sync_us_ = 0;
   trace::QuorumTracer quorum_tracer_;
   MonotonicTime timer_deadline_ = MonotonicTime::max();
-  raft::Index descriptor_index_;
   // Log records up to this one belong to a predecessor of this object.
   const uint64_t initial_log_sequence_;
   uint64_t log_sequence_;
   uint64_t withheld_write_sequence_ = 0;
   raft::Index logged_commit_index_;
   MonotonicTime commit_record_deadline_ = MonotonicTime::max();
-  const DetachedLog detached_log_;
-  std::shared_ptr<RetainedLog> retained_log_;
+  raft::Index replicated_index_ = 0;  // As the leader last reported it.
+  ApplyBatch apply_batch_;
+  const std::unique_ptr<const DetachedLog> detached_log_;  // Null if the replica is initialized.
   raft::Raft raft_;
   EntryApplier applier_;
+  std::shared_ptr<RetainedLog> retained_log_;
   std::unique_ptr<Timer> timer_;
   std::vector<NodeId> watched_nodes_;
+  raft::Index descriptor_index_;
   raft::Position saving_position_;  // The last one of the entries that are being saved, or were.
   raft::Position saved_position_;
   Lifetime lifetime_;

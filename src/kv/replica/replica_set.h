@@ -48,7 +48,7 @@ class ReplicaSet {
     const auto entry = replicas_by_hash_.find(shard);
     return entry == replicas_by_hash_.end() ? nullptr : entry->second;
   }
-  void prefetch_lookup(ShardId shard) const { replicas_by_hash_.prefetch(shard); }
+  size_t get_replica_count() const { return replicas_by_hash_.size(); }
   // Whether so many replicas alternate that prefetching their state pays.
   bool exceeds_cpu_cache() const { return replicas_by_hash_.size() > 32; }
   Replica* find_preceding_replica(const std::string& end_key) const;

@@ -10,9 +10,11 @@ constexpr size_t max_queued_size_bytes = 4 * kibibyte;
 
 }  // namespace
 
-RequestDispatcher::RequestDispatcher(StoreContext& context, const ReplicaSet& replicas)
+RequestDispatcher::RequestDispatcher(StoreContext& context, const ReplicaSet& replicas,
+                                     Callback<> on_writes_dispatched)
     : context_(context),
       replicas_(replicas),
+      on_writes_dispatched_(std::move(on_writes_dispatched)),
       read_confirmer_(context, std::bind_front(&RequestDispatcher::dispatch_request, this)),
       suspension_detector_(
           context.reactor, context.endpoint, context.router.get_routes(),
@@ -80,6 +82,7 @@ void RequestDispatcher::dispatch_queued_writes() {
     }
     prefetcher_.flush_keys();
     for (const ReceivedRequest& received : requests) dispatch_request(received);
+    on_writes_dispatched_();
   });
   queued_writes_.clear();
 }

@@ -9,7 +9,9 @@ namespace hivegraph::kv {
 // Passes the requests that a reactor receives to its leaders, and redirects the others.
 class RequestDispatcher {
  public:
-  RequestDispatcher(StoreContext& context, const ReplicaSet& replicas);
+  // `on_writes_dispatched` runs after each group of queued writes.
+  RequestDispatcher(StoreContext& context, const ReplicaSet& replicas,
+                    Callback<> on_writes_dispatched);
 
   ReadConfirmer& get_read_confirmer() { return read_confirmer_; }
   bool check_cluster_time() { return suspension_detector_.check_cluster_time(); }
@@ -26,6 +28,7 @@ class RequestDispatcher {
 
   StoreContext& context_;
   const ReplicaSet& replicas_;
+  Callback<> on_writes_dispatched_;
   ReadConfirmer read_confirmer_;
   // Small writes of this iteration, so that the cache misses of their leaders overlap.
   RequestQueue queued_writes_;

@@ -178,9 +178,9 @@ void ShardServer::announce_stop() {
 ProposalNumber ShardServer::propose_command(std::string_view command, const Responder* responder) {
   if (new_commands_.size() + command.size() > max_entry_size_bytes) propose_entry();
   new_commands_.append_string(command);
-  // Growing from the inline capacity would copy each trace of a busy shard several times.
+  // Doubling the capacity would copy each trace of a busy shard several times.
   if (new_responders_.size() == new_responders_.capacity())
-    new_responders_.reserve(4 * new_responders_.size());
+    new_responders_.reserve(std::max<size_t>(4 * new_responders_.size(), 2));
   responder ? new_responders_.emplace_back(*responder) : new_responders_.emplace_back();
   const ClusterTime expiry = replica_.get_state_machine().get_expiry(command);
   if (expiry < new_expiry_ && expiry >= context_.endpoint.get_cluster_time()) new_expiry_ = expiry;

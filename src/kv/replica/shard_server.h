@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-
 #include <deque>
 #include <vector>
 
@@ -48,6 +46,11 @@ class ShardServer {
     const size_t free_bytes = new_commands_.capacity() - new_commands_.size();
     prefetch_bytes(new_commands_.view().end(), std::min(free_bytes, 2 * cache_line_size_bytes));
   }
+  void prefetch_responders() const {
+    if (proposals_.empty()) return;
+    const Responders& responders = proposals_.front().responders;
+    prefetch_bytes(responders.data(), std::min<size_t>(responders.size(), 4) * sizeof(Responder));
+  }
   // Returns the responders of the entry's commands, with attempt ID zero for those that have none.
   // Empty if this object did not propose the entry.
   std::span<const Responder> get_responders(raft::Index index) const;
@@ -63,7 +66,8 @@ class ShardServer {
   const Lifetime& get_lifetime() const { return lifetime_; }
 
  private:
-  using Responders = absl::InlinedVector<Responder, 2>;
+  // Not inline, because their traces would double the state that each event of a leader loads.
+  using Responders = std::vector<Responder>;
 
   struct Proposal {
     raft::Index index;

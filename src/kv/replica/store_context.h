@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "kv/replica/apply_batch.h"
 #include "kv/replica/sender_table.h"
 #include "kv/routing/protocol.h"
 #include "kv/routing/router.h"
@@ -46,6 +47,7 @@ struct StoreContext : NodeResources {
   bool has_disk_pressure = false;       // As LogRetainer last measured it.
   ValidateMembers validate_members;     // Optional.
   size_t unapplied_proposal_count = 0;  // The entries of all serving leaders.
+  ApplyBatchLimits apply_batch_limits;  // ReplicaScheduler sets them.
   StorePhase phase = StorePhase::Replaying;
   // Checkpointer sets it while checkpoints or rewrites lag. Leaders then fill their queues and
   // followers withhold their acknowledgments, which stops the growth of the log and of the deltas.

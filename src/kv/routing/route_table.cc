@@ -12,10 +12,19 @@ namespace {
 constexpr int hash_bit_count = 56;  // Of a prefix, after the byte that names the key space.
 constexpr size_t buckets_per_interval = 2;
 constexpr size_t max_bucket_count = 16'384;
+// Limits the linear search among the intervals that share a prefix.
+constexpr size_t max_targets_per_prefix = 32;
 
 uint32_t shorten_prefix(uint64_t prefix) { return static_cast<uint32_t>(prefix >> 32); }
 
 }  // namespace
+
+RouteTable::KeyWords RouteTable::make_key_words(std::string_view key) {
+  KeyWords words{};
+  store_bytes(reinterpret_cast<char*>(words.data()), key.substr(0, sizeof(words)));
+  for (uint64_t& word : words) word = __builtin_bswap64(word);
+  return words;
+}
 
 template <typename String>
 RouteTable::Bound<String> RouteTable::make_bound(std::string_view key) {
@@ -41,6 +50,7 @@ bool RouteTable::update_route(const SharedRoute& route) {
   bool is_newer = false;
   auto previous = intervals_.find(make_bound<std::string_view>(range.start));
   while (previous->first.key <= range.end) {
+    boundary_targets_.erase(shorten_prefix(previous->first.prefix));
     const auto interval = std::next(previous);
     if (interval == intervals_.end()) break;
     if (interval->first.key <= range.end &&
@@ -86,6 +96,12 @@ RouteTarget RouteTable::find_target(std::string_view key) const {
   for (const CachedTarget& cached : bucket) {
     if (cached.lower_bound < prefix && prefix < cached.upper_bound) return cached.target;
   }
+  if (const auto entry = boundary_targets_.find(prefix); entry != boundary_targets_.end()) {
+    const KeyWords words = make_key_words(key);
+    const auto cached = std::ranges::find_if(
+        entry->second, [&](const BoundaryTarget& candidate) { return words <= candidate.end; });
+    if (cached != entry->second.end() && words != cached->end) return cached->target;
+  }
   return cache_target(bound, bucket);
 }
 
@@ -117,9 +133,24 @@ RouteTarget RouteTable::cache_target(const Bound<std::string_view>& bound, Bucke
   const CachedTarget cached{shorten_prefix(std::prev(interval)->first.prefix),
                             shorten_prefix(interval->first.prefix), make_target(route)};
   const uint32_t prefix = shorten_prefix(bound.prefix);
-  if (prefix == cached.lower_bound || prefix == cached.upper_bound) return cached.target;
-  bucket.back() = std::exchange(bucket.front(), cached);
+  if (prefix == cached.lower_bound || prefix == cached.upper_bound) {
+    cache_boundary_targets(prefix);
+  } else {
+    bucket.back() = std::exchange(bucket.front(), cached);
+  }
   return cached.target;
+}
+
+void RouteTable::cache_boundary_targets(uint32_t prefix) const {
+  const auto [entry, is_new] = boundary_targets_.try_emplace(prefix);
+  if (!is_new) return;
+  std::vector<BoundaryTarget>& targets = entry->second;
+  for (auto interval = intervals_.lower_bound(Bound<std::string_view>{uint64_t{prefix} << 32, {}});
+       interval != intervals_.end() && targets.size() < max_targets_per_prefix; ++interval) {
+    const auto& [end, route] = *interval;
+    targets.push_back({make_key_words(end.key), route ? make_target(*route) : RouteTarget{}});
+    if (shorten_prefix(end.prefix) != prefix) break;
+  }
 }
 
 std::vector<SharedRoute> RouteTable::list_shared_routes(size_t max_count) const {

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <array>
 #include <memory>
@@ -80,12 +81,20 @@ class RouteTable {
     RouteTarget target;
   };
   struct alignas(cache_line_size_bytes) Bucket : std::array<CachedTarget, 2> {};
+  // The first bytes of a key as numbers, padded with zeros. Unequal ones order as their keys do.
+  using KeyWords = std::array<uint64_t, 4>;
+  struct BoundaryTarget {
+    KeyWords end;  // Of its interval.
+    RouteTarget target;
+  };
 
+  static KeyWords make_key_words(std::string_view key);
   template <typename String>
   static Bound<String> make_bound(std::string_view key);
   void insert_boundary(std::string_view key);
   Bucket& get_bucket(uint64_t number) const { return buckets_[number & (buckets_.size() - 1)]; }
   RouteTarget cache_target(const Bound<std::string_view>& bound, Bucket& bucket) const;
+  void cache_boundary_targets(uint32_t prefix) const;
   RouteTarget make_target(const Route& route) const;
   NodeIndex assign_node_index(NodeId node) const;
   void invalidate_buckets(const KeyRange& range);
@@ -96,6 +105,9 @@ class RouteTable {
   // level.
   mutable std::vector<Bucket> buckets_ = std::vector<Bucket>(1);
   int bucket_shift_ = 0;
+  // The same for the keys whose first four bytes are those of an existing boundary, as a split
+  // list's are. Each value has the first intervals that can hold such a key, in order.
+  mutable absl::flat_hash_map<uint32_t, std::vector<BoundaryTarget>> boundary_targets_;
   mutable std::vector<NodeId> nodes_{NodeId{}};  // By NodeIndex.
   mutable absl::btree_map<NodeId, NodeIndex> node_indexes_;
 };

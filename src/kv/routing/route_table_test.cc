@@ -30,11 +30,8 @@ TEST(RouteTableTest, KeepsOldRouteForKeysWithoutNewerOne) {
   EXPECT_EQ(table.find_route("long-prefix-5")->descriptor.epoch, 1U);
 }
 
-TEST(RouteTableTest, LookupsBetweenUpdatesReturnTheNewestRoute) {
-  const auto make_key = [](uint64_t value) {
-    return std::string{static_cast<char>('a' + value % 2), static_cast<char>(value >> 8),
-                       static_cast<char>(value >> 16 & 0xC0)};
-  };
+// `make_key` turns a random number into a key.
+void check_lookups_between_updates(const auto& make_key) {
   RouteTable table;
   std::vector<Route> history;
   for (uint64_t epoch = 1; epoch <= 100; ++epoch) {
@@ -52,6 +49,21 @@ TEST(RouteTableTest, LookupsBetweenUpdatesReturnTheNewestRoute) {
       ASSERT_EQ(table.find_target(key).shard, actual ? actual->descriptor.id : ShardId{});
     }
   }
+}
+
+TEST(RouteTableTest, LookupsBetweenUpdatesReturnTheNewestRoute) {
+  check_lookups_between_updates([](uint64_t value) {
+    return std::string{static_cast<char>('a' + value % 2), static_cast<char>(value >> 8),
+                       static_cast<char>(value >> 16 & 0xC0)};
+  });
+}
+
+TEST(RouteTableTest, FindsTargetsAmongBoundariesWithLongCommonPrefixes) {
+  check_lookups_between_updates([](uint64_t value) {
+    std::string key = "g" + std::string(3, static_cast<char>(value % 8));
+    key.append((value >> 8) % 5 * 8, 0);
+    return key.append((value >> 16) % 3, static_cast<char>(value >> 24 & 0xC0));
+  });
 }
 
 TEST(RouteTableTest, ConvergesForEveryOrderOfUpdates) {

@@ -4,6 +4,8 @@
 #include <span>
 #include <utility>
 
+#include "base/prefetch.h"
+
 namespace hivegraph::server {
 namespace {
 
@@ -23,11 +25,10 @@ bool ConflictTable::Slot::try_grant(ClaimMode requested_mode) {
   return true;
 }
 
-bool ConflictTable::acquire_claims(ClaimSet& owner, uint64_t scope, std::span<const Claim> claims) {
+bool ConflictTable::acquire_claims(ClaimSet& owner, std::span<const Claim> claims) {
   if (resource_count_ > slots_.size() / 3) resize_slots(slots_.size() * 2);
   for (const Claim& claim : claims) {
-    const uint64_t resource =
-        (claim.resource ^ (scope * golden_ratio)) & ((uint64_t{1} << resource_bit_count) - 1);
+    const uint64_t resource = claim.resource & ((uint64_t{1} << resource_bit_count) - 1);
     if (owner.resource_count_ < owner.resources_.size()) [[likely]] {
       owner.resources_.at(owner.resource_count_++) = resource;
     } else {
@@ -45,6 +46,14 @@ bool ConflictTable::acquire_claims(ClaimSet& owner, uint64_t scope, std::span<co
     }
   }
   return owner.waiting_count_ == 0;
+}
+
+void ConflictTable::prefetch_slots(size_t request_count) const {
+  // Sequential lines load about this much faster than a request's own cache miss.
+  constexpr size_t max_bytes_per_request = 8 * cache_line_size_bytes;
+  const size_t size_bytes = slots_.size() * sizeof(Slot);
+  if (size_bytes <= request_count * max_bytes_per_request)
+    prefetch_bytes(slots_.data(), size_bytes);
 }
 
 void ConflictTable::prefetch_claims(const ClaimSet& owner) const {

@@ -45,19 +45,22 @@ class ClaimSet {
 // writes. Each operation takes constant time for each claim that it grants or releases. Not
 // thread-safe.
 //
-// Every request passes through this table twice, so it is kept small enough to stay in the
-// processor's cache: eight bytes for each claimed resource, with linear probing.
+// Each connection has its own table. Every request passes through it twice, so it is kept small
+// enough to be prefetched whole: eight bytes for each claimed resource, with linear probing.
 class ConflictTable {
  public:
-  // Requests claims on distinct resources of `scope`. Returns whether all are granted.
-  bool acquire_claims(ClaimSet& owner, uint64_t scope, std::span<const Claim> claims);
-  bool acquire_claims(ClaimSet& owner, uint64_t scope, std::initializer_list<Claim> claims) {
-    return acquire_claims(owner, scope, std::span(claims));
+  // Requests claims on distinct resources. Returns whether all are granted.
+  bool acquire_claims(ClaimSet& owner, std::span<const Claim> claims);
+  bool acquire_claims(ClaimSet& owner, std::initializer_list<Claim> claims) {
+    return acquire_claims(owner, std::span(claims));
   }
 
   // Releases granted claims, and appends each set whose last claim is now granted to `unblocked`.
   void release_claims(ClaimSet& owner, std::vector<ClaimSet*>& unblocked);
 
+  // Loads the table into the processor's cache, unless `request_count` new requests would use too
+  // little of it.
+  void prefetch_slots(size_t request_count) const;
   // Loads what release_claims() will need into the processor's cache.
   void prefetch_claims(const ClaimSet& owner) const;
 
@@ -65,7 +68,7 @@ class ConflictTable {
   size_t get_resource_count() const { return resource_count_; }
 
  private:
-  static constexpr size_t min_slot_count = 512;
+  static constexpr size_t min_slot_count = 8;
   static constexpr int resource_bit_count = 44;
   static constexpr int holder_bit_count = 17;
 

@@ -32,7 +32,7 @@ TEST(ConflictTableTest, GrantsExactlyTheRequestsWithoutAnEarlierConflict) {
     if (step < 20'000 && requests.size() <= random() % 16) {
       TestRequest& request = requests.emplace_back();
       request.claims = {draw_claim(0), draw_claim(4)};
-      request.is_granted = table.acquire_claims(request, 0, {request.claims[0], request.claims[1]});
+      request.is_granted = table.acquire_claims(request, {request.claims[0], request.claims[1]});
     } else if (const auto request = std::next(requests.begin(), random() % requests.size());
                request->is_granted) {
       std::vector<ClaimSet*> unblocked;
@@ -54,8 +54,8 @@ TEST(ConflictTableTest, KeepsEveryClaimWhileItGrowsAndShrinks) {
   std::vector<std::array<ClaimSet, 2>> pairs(50'000);
   for (auto& [holder, waiter] : pairs) {
     const Claim claim{random(), ClaimMode::Exclusive};
-    ASSERT_TRUE(table.acquire_claims(holder, 1, {claim}));
-    ASSERT_FALSE(table.acquire_claims(waiter, 1, {claim}));
+    ASSERT_TRUE(table.acquire_claims(holder, {claim}));
+    ASSERT_FALSE(table.acquire_claims(waiter, {claim}));
   }
   for (auto& [holder, waiter] : pairs) {
     std::vector<ClaimSet*> unblocked;

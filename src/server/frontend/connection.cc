@@ -32,6 +32,7 @@ constexpr size_t max_scarce_withheld_bytes = 32 * kibibyte;
 constexpr size_t max_read_size_bytes = 64 * kibibyte;
 // Reading must outpace an overloading client, although iterations are then long.
 constexpr size_t max_backlog_read_size_bytes = 512 * kibibyte;
+constexpr size_t typical_command_bytes = 128;
 // The retained arguments, the router and the transport each hold a copy of a command.
 constexpr size_t command_copy_count = 3;
 // Up to this depth, the timeout of each read of a pipeline starts at its arrival.
@@ -59,7 +60,6 @@ Connection::Connection(Frontend& frontend, std::unique_ptr<Stream> stream, Sessi
       input_(frontend.get_budget().input_memory) {}
 
 void Connection::prefetch_fields() const {
-  constexpr size_t typical_command_bytes = 128;
   prefetch_bytes(this,
                  sizeof(Connection) - InputBuffer::min_capacity_bytes + typical_command_bytes);
 }
@@ -151,7 +151,8 @@ void Connection::handle_read(const absl::StatusOr<size_t>& size_bytes) {
 // Returns false if the reactor itself was paused for so long that the input is stale.
 bool Connection::record_read(size_t size_bytes) {
   const MonotonicTime now = get_time();
-  socket_wait_.record_read(*stream_, size_bytes, now);
+  socket_wait_.record_read(*stream_, size_bytes, now, read_pacer_.get_interval());
+  read_pacer_.record_read(size_bytes, replies_.get_request_count());
   recent_input_bytes_ += size_bytes;
   if (recent_input_bytes_ >= max_read_size_bytes || input_.get_unparsed().empty()) {
     recent_input_bytes_ = 0;
@@ -208,6 +209,7 @@ void Connection::process_input() {
   if (state_ == State::Reading && skipper_) [[unlikely]] {
     skip_refused_command();
   }
+  conflicts_.prefetch_slots(1 + (input_.get_unparsed().size() / typical_command_bytes));
   ParsedCommand& command = frontend_.get_parsed_command();
   ParseResult result;
   while (state_ == State::Reading && !session_.has_quit && !skipper_) {
@@ -234,7 +236,12 @@ void Connection::process_input() {
   input_.forget_earlier_deadlines();
   if (session_.has_quit && state_ == State::Reading) set_state(State::Discarding);
   if (state_ != State::Reading && state_ != State::Discarding) return;
-  if (is_socket_drained_) admission_.get_shedder().record_no_backlog(get_time());
+  if (is_socket_drained_) {
+    admission_.get_shedder().record_no_backlog(get_time());
+    if (const Duration interval = read_pacer_.get_interval(); interval != 0ns) {
+      stream_->postpone_next_read(read_end_time_ + interval);
+    }
+  }
   start_read(result.size_bytes);
 }
 
@@ -369,6 +376,7 @@ void Connection::finish_request(Request& request) {
                                                   request.get_reservation().cost);
   }
   admission_.finish_request(request.get_command(), request.get_reservation());
+  frontend_.release_claims(conflicts_, request);
   frontend_.finish_request(request);
   if (&request == &replies_.get_request(0) || state_ == State::Stalled) schedule_flush();
 }
@@ -431,6 +439,7 @@ bool Connection::flush_replies() {
     const size_t previous_count = replies_.get_request_count();
     const Duration latency = get_time() - replies_.get_request(0).get_start_time();
     replies_.collect_replies(frontend_.get_request_pool());
+    read_pacer_.record_replies(latency);
     admission_.get_shedder().record_replies(get_time(),
                                             {.count = previous_count - replies_.get_request_count(),
                                              .latency = latency,

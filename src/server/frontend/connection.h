@@ -9,6 +9,7 @@
 #include "server/frontend/deadline_clock.h"
 #include "server/frontend/input_buffer.h"
 #include "server/frontend/poll_monitor.h"
+#include "server/frontend/read_pacer.h"
 #include "server/frontend/reply_queue.h"
 #include "trace/socket_wait.h"
 
@@ -28,6 +29,7 @@ class alignas(cache_line_size_bytes) Connection {
   Frontend& get_frontend() const { return frontend_; }
   Session& get_session() { return session_; }
   AdmissionController& get_admission() { return admission_; }
+  ConflictTable& get_conflicts() { return conflicts_; }
   ReplyQueue& get_replies() { return replies_; }
   // Returns the current deadline of a read that has not started.
   MonotonicTime extend_read_deadline(MonotonicTime deadline) const;
@@ -118,10 +120,12 @@ class alignas(cache_line_size_bytes) Connection {
   MonotonicTime write_start_time_;
   std::unique_ptr<Stream> stream_;
   Session session_;
+  ReadPacer read_pacer_;
   trace::SocketWait socket_wait_;
   DeadlineClock clock_;
   ArrivalTracker arrivals_;
   AdmissionController admission_;
+  ConflictTable conflicts_;
   ReplyQueue replies_;
   InputBuffer input_;
   std::unique_ptr<CommandSkipper> skipper_;  // While the rest of a refused command arrives.

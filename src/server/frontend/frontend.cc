@@ -96,17 +96,16 @@ void Frontend::close_connection(uint64_t session_id) {
   connections_.at(session_id)->close("CLIENT KILL named it");
 }
 
-void Frontend::release_claims(Request& request) {
+void Frontend::release_claims(ConflictTable& conflicts, Request& request) {
   // Deferred, because the caller can be a lower layer that is not reentrant.
   const bool was_scheduled = !unblocked_requests_.empty();
-  conflicts_.release_claims(request, unblocked_requests_);
+  conflicts.release_claims(request, unblocked_requests_);
   if (!was_scheduled && !unblocked_requests_.empty()) {
     reactor_.defer(Phase::Process, [this] { run_unblocked_requests(); });
   }
 }
 
 void Frontend::finish_request(Request& request) {
-  release_claims(request);
   const MonotonicTime now = reactor_.get_time();
   const StoredReply& reply = request.get_reply();
   const size_t reply_bytes =

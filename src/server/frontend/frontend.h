@@ -80,15 +80,14 @@ class Frontend {
   MonotonicTime get_drain_deadline() const { return drain_deadline_; }
   NodeClientState& get_node_state() const { return node_state_; }
   ClientBudget& get_budget() { return budget_; }
-  ConflictTable& get_conflicts() { return conflicts_; }
   PollMonitor& get_poll_monitor() { return poll_monitor_; }
   RequestPool& get_request_pool() { return request_pool_; }
   // Holds the command that is being dispatched.
   ParsedCommand& get_parsed_command() { return parsed_command_; }
 
   // The requests that waited for them run later.
-  void release_claims(Request& request);
-  // Releases the claims of `request`, and records its latency.
+  void release_claims(ConflictTable& conflicts, Request& request);
+  // Records the latency and the cost of `request`.
   void finish_request(Request& request);
   void record_reply(Request& request, trace::ReplyBatch& batch, MonotonicTime now) {
     if (const SlowRequest* slow = recorder_.record_reply(request, batch, now))
@@ -118,7 +117,6 @@ class Frontend {
   FrontendStatistics statistics_;
   ClientBudget budget_{reactor_, options_.memory_bytes, node_state_};
   PollMonitor poll_monitor_;
-  ConflictTable conflicts_;
   ParsedCommand parsed_command_;
   RequestPool request_pool_;
   std::vector<ClaimSet*> unblocked_requests_;

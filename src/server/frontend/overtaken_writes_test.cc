@@ -67,7 +67,7 @@ std::string list_grants(std::string_view kinds) {
     TestRequest& request = requests.emplace_back();
     request.kind = kind;
     const ClaimMode mode = kind == 'r' || kind == 'R' ? ClaimMode::Read : ClaimMode::Write;
-    if (table.acquire_claims(request, 0, {{1, mode, kind == 'r' || kind == 'w'}})) {
+    if (table.acquire_claims(request, {{1, mode, kind == 'r' || kind == 'w'}})) {
       granted.push_back(&request);
     }
   }

@@ -129,17 +129,18 @@ void Request::raise_credit(size_t size_bytes) {
 }
 
 bool Request::acquire_claims(std::span<const Claim> claims) {
-  ConflictTable& conflicts = connection_->get_frontend().get_conflicts();
-  if (has_claims() || conflicts.acquire_claims(*this, get_session().id, claims)) return true;
+  if (has_claims() || connection_->get_conflicts().acquire_claims(*this, claims)) return true;
   retain_arguments();
   connection_->get_admission().adjust_dependent_count(1);
   return false;
 }
 
-void Request::release_claims() { connection_->get_frontend().release_claims(*this); }
+void Request::release_claims() {
+  connection_->get_frontend().release_claims(connection_->get_conflicts(), *this);
+}
 
 OvertakenWrites& Request::get_overtaken_writes() const {
-  return connection_->get_frontend().get_conflicts().get_overtaken_writes();
+  return connection_->get_conflicts().get_overtaken_writes();
 }
 
 bool Request::sheds_by_destination() const {
@@ -213,7 +214,7 @@ void Request::run_handler() {
 // A request has usually left the processor's cache while it waited, so its misses are overlapped.
 ReplyWriter Request::start_reply() {
   prefetch_fields();
-  connection_->get_frontend().get_conflicts().prefetch_claims(*this);
+  connection_->get_conflicts().prefetch_claims(*this);
   return {connection_->get_replies().start_reply(reply_, reservation_.large_bytes != 0),
           get_session().version};
 }
