@@ -74,6 +74,10 @@ nodes of three cores with data in memory. The vCPUs waited under 0.4 s for the h
 expensive operation, as a constant time per request would. The reason is unknown. These runs include the script's
 polling of `ADMIN.PROFILE`, which the paired ones do not. Link-time optimization and the compiler profile were not tried.
 
+A later measurement on the slice store compared one build with a build from which tracing was removed. The difference
+was 3.1% of the CPU time, over 54 alternating pairs with 8 shards on three nodes of one core. Tracing's functions had
+1.3 to 2.3% of the profile. Tracing itself had not changed, and the target is still missed.
+
 ## Not done
 
 - A compact trace for reads, which have one or two stages at their leader. It is the next step toward 2%. A switch
