@@ -9,9 +9,9 @@ namespace hivegraph::server {
 namespace {
 
 struct OvertakingPage {
-  void complete_page() {
-    const absl::Status status = position.round->apply_writes(
-        position.earlier_write_count, page_request.list, page_request.range.oldest, links);
+  void complete_page(const WriteRound& round) {
+    const absl::Status status = round.apply_writes(position.earlier_write_count, page_request.list,
+                                                   page_request.range.oldest, links);
     if (!status.ok()) return on_done(status);
     graph::Page page;
     if (has_more_links || links.size() > page_request.limit) {
@@ -68,8 +68,11 @@ void read_overtaking_page(Request& request, OvertakenWrites::Position position,
         result->reversed_links.append_reversed(page->links);
         page->has_more_links = result->remaining_range.has_value();
         request.release_claims();
-        const auto [round, write_count] = page->position;
-        round->wait_for_writes(write_count, [page = std::move(page)] { page->complete_page(); });
+        // The round owns the waiting page, so the page must not own the round.
+        const std::shared_ptr<WriteRound> round = std::move(page->position.round);
+        const size_t write_count = page->position.earlier_write_count;
+        round->wait_for_writes(
+            write_count, [page = std::move(page), &round = *round] { page->complete_page(round); });
       });
 }
 
