@@ -9,7 +9,7 @@ import pytest
 from file_faults import FileFaults
 from harness import Cluster, Node, execute_pipeline, run_hivegraph, run_program, wait_until
 from known_issues import detect_known_issue, expect_known_issue
-from store_files import wait_until_stored
+from store_files import find_data_files, wait_until_stored
 from test_unreadable_data_files import SELECTED_VALUE, VALUES, check_values
 
 CreateCluster = Callable[..., Cluster]
@@ -46,6 +46,16 @@ def start_cluster(
     execute_pipeline(cluster.connect(), [("KV.PUT", *row) for row in VALUES.items()])
     for node in cluster.nodes:
         wait_until_stored(node, SELECTED_VALUE, ".base" if pattern == BASES else ".deltas")
+    # Each wait for a base rewrites it on the other nodes too. A start deletes a new base that no
+    # checkpoint has saved, without reading it.
+    for node in cluster.nodes:
+        wait_until(
+            lambda node=node: (
+                not node.connect().info()["engine_busy"]
+                and len(find_data_files(node, SELECTED_VALUE)) == 1
+            ),
+            "a checkpoint has saved the last rewrite",
+        )
     return cluster
 
 
