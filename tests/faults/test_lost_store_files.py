@@ -40,6 +40,13 @@ def swap_values(path: Path) -> None:
     path.write_bytes(content.replace(VALUES[SELECTED_KEY], VALUES["key0000"]))
 
 
+def change_all_values(path: Path) -> None:
+    """Like swap_values(), but in more blocks than an only replica repairs by parity."""
+    content = path.read_bytes()
+    assert VALUES[SELECTED_KEY] in content
+    path.write_bytes(content.replace(b"value", b"VALUE"))
+
+
 LOSSES = [delete_file, truncate_file, zero_file]
 
 
@@ -85,7 +92,7 @@ def test_lost_data_file_costs_only_its_replica(
 
 
 @pytest.mark.parametrize("suffix", DATA_SUFFIXES)
-@pytest.mark.parametrize("damage_file", [*LOSSES, swap_values])
+@pytest.mark.parametrize("damage_file", [*LOSSES, change_all_values])
 def test_only_replica_serves_again_once_its_file_is_restored_and_recovered(
     create_cluster: ClusterFactory, suffix: str, damage_file: Callable[[Path], None]
 ) -> None:
