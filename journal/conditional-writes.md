@@ -76,9 +76,32 @@ That took 1.8 s before the slice store's counts folded their pages. One count fo
 | `ignore-undecided-guard`, `commit-unchecked-intent` | Unit tests and the simulator. 1,000 rounds on real processes missed the first. |
 | `ignore-later-guard`, `count-below-watermark`, `skip-forward-veto` | Only unit tests; 80 simulator seeds missed them. The first two survived until they got tests that log a lower rank late. |
 
+## Checks and losses
+
+A later reading of the code against the repair's rules found three faults. `conditional_loss_test.cc` failed for each.
+
+| Fault | Cause |
+|---|---|
+| A blocked follow was created | A failover interrupted its check, and the veto expired while the reverse shard was down. That shard returned with a loss, so the intent was kept as possibly acknowledged. A stale reverse link with the add's time confirmed it too. |
+| An acknowledged add was undone in an intact shard | The reverse shard lost the commit, and a new leader's veto then won. |
+| A guard or a count trusted a range with an unrepaired loss | The repair then restores the block, or the uncounted edges. Such an add is now refused. |
+
+The first two need opposite decisions from the same state, so no rule on the existing copies fixes both.
+
+| Option | Cost |
+|---|---|
+| Store the conditions, and check them again | A larger intent. It still undoes an acknowledged add whose guard has become false since. |
+| Log the result before the commit, or reply only once the confirmation is logged | One more round of consensus in sequence. |
+| **Log `PassCheck` beside the commit, and reply after both** | One more entry, and no direct reply from the reverse leader. The latencies under Results precede it. |
+
+An intent without that entry was never acknowledged, so undoing it is safe. One case remains: a split separates the link from the index entry before `PassCheck`
+applies, the link's shard misses the confirmation, and the reverse shard loses the commit. The intact copies then disagree, and the repair asks for `--keep` or `--drop`.
+The model does not have this entry.
+
 ## Mistakes
 
 - The first design vetoed only at the reverse link, as the plan said. The existing veto follows a refused `Prepare`, which is what fences the forward link, and the rule that fences need not refuse lower versions relies on that.
 - The model reported three false deadlocks in long runs. Two spent its step limit on polling blocked duplicates, and one did not wake a blocked read after a failover had dropped the entry that it awaited.
 - The simulator's first limit race counted its splits as done, but a shard never divides so short a list, and had split before it.
 - `EDGE.LOCATE` awaits no intent, so it counted a link that was then rejected. It now leaves out unchecked links.
+- `EDGE.VERTICES` read its rows while an add was being checked, and its intents after the rejection, so it returned the source. A scan now collects the lists of the writes that are undone meanwhile, and reads them again.

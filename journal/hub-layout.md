@@ -117,6 +117,13 @@ holder's shard must have a majority. Adds with the current time go to the first 
 | Gaps cached by the readers | Each reactor would walk all empty parts once for each hub |
 | Sealing all parts in parallel | Sealing in turn takes an estimated 1 s for 400 parts, and seals none needlessly |
 
+Two faults made pages skip an acknowledged link:
+
+- `Begin` writes a forward link in its own shard without looking at seals. A merge cannot join the index with a descending gap without its holder, but it can
+  with an ascending one. Such a `Begin` now leaves the link to a `Prepare`.
+- A recovered part can have lost its seals while their holders keep serving. It cannot find them without a walk of the list, which is quadratic after a
+  restore of every shard. Instead a leader drops its gaps when its losses are read, which a repair does at every shard before the part accepts writes.
+
 Two planted defects checked the tests. A holder that ignores revocations fails the randomized graph test, and
 one simulator seed in 100. A holder that accepts a seal whose revocation has overtaken it fails the former.
 

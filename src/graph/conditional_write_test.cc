@@ -258,7 +258,12 @@ TEST_P(ConditionalWriteTest, DelayedStepOfVetoedWriteChangesNothing) {
   for (const bool is_blocked : {false, true}) {
     PendingResult<bool> result;
     start_add(follow, unless_blocked, result);
-    delay_request(200ms, [&](const auto& request) { return is_step(request, first_step); });
+    // The successor vetoes only if the result of the check has not been logged.
+    delay_request(200ms, [&](const auto& request) {
+      find_owner(follow, SectionKind::Index).is_log_paused |=
+          is_read(request, ReadKind::CheckGuard);
+      return is_step(request, first_step);
+    });
     if (is_blocked) ASSERT_TRUE(add_edge(block, time_ms).value());
     replace_leader(find_owner(follow, SectionKind::Index));
     EXPECT_EQ(wait_for_result(result).value_or(false), !is_blocked);
@@ -294,6 +299,48 @@ TEST_P(ConditionalWriteTest, ExactlyOneOfTwoMutuallyGuardedAddsSucceeds) {
     EXPECT_LT(get_deadline(0s), deadline) << "a timeout has ended a deadlock";
     EXPECT_EQ(remove_edge(follow).value(), has_follow_won);
     EXPECT_EQ(remove_edge(block).value(), !has_follow_won);
+  }
+}
+
+TEST_P(ConditionalWriteTest, CycleOfThreeGuardedAddsEndsWithoutTimeoutInASerialOrder) {
+  const std::array edges{follow, block, make_edge(5, 6)};
+  for (Duration delay = 0ms; delay < 3ms; delay += 50us) {
+    const MonotonicTime deadline = get_deadline(200ms);
+    std::array<PendingResult<bool>, 3> results;
+    for (size_t index = 0; index < 3; ++index) {
+      start_add(edges.at(index), {.guards = {{edges.at((index + 1) % 3), false}}},
+                results.at(index));
+      simulation.run_for(delay);
+    }
+    std::array<bool, 3> is_created{};
+    for (size_t index = 0; index < 3; ++index) {
+      is_created.at(index) = wait_for_result(results.at(index)).value_or(false);
+    }
+    EXPECT_LT(get_deadline(0s), deadline) << "a timeout has ended a deadlock";
+    EXPECT_LT(std::ranges::count(is_created, true), 3);
+    for (size_t index = 0; index < 3; ++index) {
+      if (!is_created.at(index)) {
+        EXPECT_THAT(find_rejection(wait_for_result(results.at(index))), Optional(0));
+        EXPECT_TRUE(is_created.at((index + 1) % 3));
+      }
+      EXPECT_EQ(remove_edge(edges.at(index)).value(), is_created.at(index));
+    }
+  }
+}
+
+TEST_P(ConditionalWriteTest, ResentWriteThatTookEffectIsNotRejected) {
+  const auto resend_after = [this](Duration delay, const PendingResult<bool>& result) {
+    simulation.run_for(delay);
+    replace_leader(find_owner(follow, SectionKind::Index));
+    return wait_for_result(result);
+  };
+  for (Duration delay = 0ms; delay < 15ms; delay += 250us) {
+    std::array<PendingResult<bool>, 2> results;
+    start_add(follow, {.edge = EdgeCondition::Absent, .max_degree = 1}, results[0]);
+    ASSERT_EQ(resend_after(delay, results[0]), absl::StatusOr<bool>(true));
+    draw_service().remove_edge_if(follow, time_ms, get_deadline(), store_result(results[1]));
+    ASSERT_EQ(resend_after(delay, results[1]), absl::StatusOr<bool>(true));
+    expect_edge_time(follow, std::nullopt);
   }
 }
 

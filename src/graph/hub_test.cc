@@ -309,6 +309,44 @@ TEST_P(HubTest, OldestPageReturnsLinkAddedToSealedPartAfterSplitMergeAndFailover
   EXPECT_EQ(read_oldest_link(), link);
 }
 
+// The shard of the index writes a forward link in its own range without a Prepare.
+TEST_P(HubTest, OldestPageReturnsLinkAddedToSealedPartThatHasMergedWithTheIndex) {
+  const Link link = create_ascending_gap();
+  const Key index_key(Section(hub).get_sibling(SectionKind::Index).get_start_key());
+  while (&find_shard(index_key.view()) != &find_part(link)) {
+    merge_with_next(find_shard(index_key.view()));
+  }
+  ASSERT_TRUE(add_edge(get_list_edge(hub, link.neighbor), link.time_ms).value());
+  EXPECT_EQ(read_oldest_link(), link);
+  EXPECT_EQ(scan_list(hub).back(), link);
+  EXPECT_EQ(get_degree(hub), links.size() + 1);
+}
+
+TEST_P(HubTest, PagesReturnLinkAddedToRepairedPartThatHasLostItsSeals) {
+  const Link link = links[link_count / 2];
+  const std::string unsealed_state(find_part(link).machine->save_state());
+  create_ascending_gap();
+  EXPECT_EQ(scan_list(hub).size(), links.size());
+  simulation.run_for(500ms);
+  replace_leader(find_part(link), unsealed_state);
+  report_loss(find_part(link));
+
+  // Like `verify --repair`, reads the losses of every shard before it ends any.
+  std::vector<Loss> losses;
+  for (const TestShard* shard : list_shards()) {
+    const std::string& key = shard->route.descriptor.range.start;
+    const LossPage page = call_service<LossPage>(&GraphService::read_losses, key).value();
+    losses.insert(losses.end(), page.losses.begin(), page.losses.end());
+  }
+  ASSERT_EQ(losses.size(), 1);
+  visit_result([](const absl::Status& status) { EXPECT_EQ(status, absl::OkStatus()); },
+               &GraphService::end_repair, losses[0].range.start, losses[0].id);
+
+  ASSERT_TRUE(add_edge(get_list_edge(hub, link.neighbor), link.time_ms).value());
+  EXPECT_EQ(read_oldest_link(), link);
+  EXPECT_EQ(scan_list(hub).back(), link);
+}
+
 TEST_P(HubTest, AddToPartInTheGapsOfBothOrdersEndsBoth) {
   const Link link = create_ascending_gap();
   const Link last_link = links.back();

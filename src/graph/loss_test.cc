@@ -28,12 +28,7 @@ class LossTest : public GraphFixture {
   TestShard& find_owner(SectionKind kind) { return find_shard(get_section_key(kind)); }
 
   void report_loss(SectionKind kind, bool TestShard::* flag = &TestShard::has_lost_writes) {
-    TestShard& shard = find_owner(kind);
-    shard.stop_serving();
-    shard.*flag = true;
-    shard.machine->start_serving();
-    resend_requests(shard);
-    simulation.run_for(10ms);
+    TestCluster::report_loss(find_owner(kind), flag);
   }
 
   void add_settled_edge() {

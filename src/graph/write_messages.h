@@ -75,6 +75,8 @@ enum class Outcome : uint8_t {
   // The write has expired and its reverse link is not in the requested state, but the range of that
   // link can have committed the write and lost it.
   Lost,
+  // Like Unchanged for an expired write, but the range can have lost the link's earlier change.
+  UnchangedAfterLoss,
   // Not applied, and no duplicate will be: a condition is false. See make_rejection().
   FirstRejection = 32,
   LastRejection = FirstRejection + edge_condition_index,

@@ -182,6 +182,7 @@ class Translator {
     if (!operation) return false;
 
     const BeginHeader header{.operation = *operation,
+                             .ignores_seals = 1,
                              .type = edge.type,
                              .edge_count = 1,
                              .sender = old_header.sender,

@@ -37,6 +37,51 @@ def expect_expiry(client: redis.Redis, consumer: Consumer) -> None:
         consumer.read_until_now(client)
 
 
+def test_only_conditional_writes_with_an_effect_are_recorded(
+    client: redis.Redis, edge_type: str
+) -> None:
+    client.execute_command("EDGE.ADD", edge_type, 8, 9)
+    consumer = open_consumer(client)
+    replies = {
+        "EDGE.ADD T 1 2 PROPS a XX": "REJECTED",
+        "EDGE.ADD T 1 2 PROPS b UNLESS T 8 9": "REJECTED",
+        "EDGE.ADD T 1 2 PROPS c IF T 9 8": "REJECTED",
+        "EDGE.ADD T 1 2 PROPS d MAXDEGREE 0": "REJECTED",
+        "EDGE.ADD T 1 2 TIME 5 PROPS e NX IF T 8 9 MAXDEGREE 1": 1,
+        "EDGE.ADD T 1 2 PROPS f NX": 0,
+        "EDGE.ADD T 1 3 MAXDEGREE 1": "REJECTED",
+        "EDGE.ADD T 1 2 PROPS g XX": 0,
+        "EDGE.REMOVE T 1 2 IFTIME 6": "REJECTED",
+        "EDGE.REMOVE T 1 2 IFTIME 5": 1,
+        "EDGE.ADD T 1 2 TIME 7 NX": 1,
+    }
+    for command, expected_reply in replies.items():
+        arguments = [edge_type if word == "T" else word for word in command.split()]
+        if expected_reply == "REJECTED":
+            with pytest.raises(redis.ResponseError, match=r"^REJECTED "):
+                client.execute_command(*arguments)
+        else:
+            assert client.execute_command(*arguments) == expected_reply
+
+    changes = consumer.read_until_now(client, "TYPE", edge_type)
+    assert [
+        (
+            change.operation,
+            change.target,
+            change.time,
+            change.previous_properties,
+            change.properties,
+        )
+        for change in changes
+        if change.source == b"1"
+    ] == [
+        ("add", b"2", 5, b"", b"e"),
+        ("update", b"2", 5, b"e", b"g"),
+        ("remove", b"2", 5, b"g", b""),
+        ("add", b"2", 7, b"", b""),
+    ]
+
+
 def test_records_describe_each_effective_write(
     shared_cluster: Cluster, client: redis.Redis, edge_type: str
 ) -> None:

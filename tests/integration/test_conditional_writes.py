@@ -1,6 +1,7 @@
 """The options, errors, races and recipes of docs/conditional-writes.md."""
 
 import os
+import struct
 import subprocess
 import threading
 import time
@@ -109,6 +110,40 @@ def test_pipeline_orders_a_write_with_its_guards_and_its_limit(execute: Execute)
             f"EDGE.REMOVE T 1 {index}": 1,
         }
     assert execute(*replies) == list(replies.values())
+
+
+def test_vertex_enumeration_omits_sources_of_rejected_adds(
+    start_cluster: Callable[..., Cluster],
+) -> None:
+    cluster, edge_type = start_cluster(), "follow"
+    writer, reader = cluster.connect(), cluster.connect()
+    for name in (edge_type, "like"):
+        writer.execute_command("EDGE.CREATETYPE", name)
+    writer.execute_command("EDGE.ADD", edge_type, 0, 1)
+    # The lists of another type make a scan last longer than a check.
+    for start in range(0, 300_000, 10_000):
+        triples = (struct.pack("<3Q", vertex, vertex, 5) for vertex in range(start, start + 10_000))
+        writer.execute_command("EDGE.ADDMANY", "like", b"".join(triples))
+
+    def send_rejected_adds() -> None:
+        for start in range(1, 20_000, 20):
+            pipeline = writer.pipeline(transaction=False)
+            for source in range(start, start + 20):
+                pipeline.execute_command(
+                    "EDGE.ADD", edge_type, source, 1, "UNLESS", edge_type, 0, 1
+                )
+            replies = pipeline.execute(raise_on_error=False)
+            assert all(str(reply).startswith("REJECTED") for reply in replies)
+
+    with ThreadPoolExecutor(1) as executor:
+        writes = executor.submit(send_rejected_adds)
+        while not writes.done():
+            cursor, sources = reader.execute_command("EDGE.VERTICES", edge_type, "OUT", 0)
+            while cursor != b"0":
+                cursor, packed = reader.execute_command("EDGE.VERTICES", edge_type, "OUT", cursor)
+                sources += packed
+            assert sources == bytes(8)
+        writes.result()
 
 
 def test_guard_can_have_a_type_that_another_node_has_just_created(shared_cluster: Cluster) -> None:

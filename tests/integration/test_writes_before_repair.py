@@ -91,6 +91,25 @@ def list_loss_phases(cluster: Cluster) -> set[bytes]:
     return set().union(*list_shard_phases(cluster))
 
 
+def test_guard_whose_edge_was_lost_refuses_the_add(two_nodes: Cluster, tmp_path: Path) -> None:
+    cluster = two_nodes
+    import_edges(cluster, "follow", {(5000, 1): (5, b"")})
+    lose_writes_of_first_node(
+        cluster, tmp_path / "snapshot", lambda: import_edges(cluster, "follow", EDGES)
+    )
+    execute = cluster.connect().execute_command
+    lost_guard = list_reverse_only_edges(cluster)[0]
+    intact_guard = next(edge for edge, copies in read_copies(cluster).items() if all(copies))
+    add = ("EDGE.ADD", "follow", *reversed(intact_guard), "UNLESS", "follow")
+    with pytest.raises(redis.ResponseError, match="REJECTED"):
+        execute(*add, *intact_guard)
+    with pytest.raises(redis.ResponseError, match="verify --repair"):
+        execute(*add, *lost_guard)
+    cluster.run("verify", "--repair", "--keep", "--undo-file", tmp_path / "undo.tsv")
+    with pytest.raises(redis.ResponseError, match="REJECTED"):
+        execute(*add, *lost_guard)
+
+
 @pytest.mark.parametrize("command", ["EDGE.ADD", "EDGE.REMOVE"])
 def test_write_is_refused_without_effect_if_either_end_has_a_loss(
     two_nodes: Cluster, tmp_path: Path, command: str

@@ -23,7 +23,7 @@ absl::Status create_expiry_error() {
 
 absl::Status create_refusal_error() {
   return absl::FailedPreconditionError(
-      "a shard of the edge was recovered or restored, and refuses writes until "
+      "a shard of the edge or of a condition was recovered or restored, and refuses writes until "
       "`hivegraph verify --repair` has run");
 }
 

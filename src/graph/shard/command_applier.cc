@@ -67,6 +67,9 @@ void CommandApplier::apply_command(std::string_view bytes, const kv::Responder* 
     case CommandKind::ConfirmIntents:
       confirm_intents(bytes.substr(sizeof(kind)));
       break;
+    case CommandKind::PassCheck:
+      pass_check(load_value<IntentId>(&bytes[sizeof(kind)]));
+      break;
     case CommandKind::BuildIndex:
       build_index(bytes);
       break;
@@ -130,7 +133,7 @@ Outcome CommandApplier::begin_write(const BeginHeader& header, const BeginEdge& 
     state_.outcomes.record_command_outcome(request, Outcome::Aborted);
     return make_rejection(edge_condition_index);
   }
-  const Outcome outcome = decide_write(header.operation, edge.observation, fields,
+  const Outcome outcome = decide_write(header, edge.observation, fields,
                                        {.edge = id,
                                         .version = get_version_after(expiry_watermark_),
                                         .time_ms = edge.record.time_ms,
@@ -142,9 +145,10 @@ Outcome CommandApplier::begin_write(const BeginHeader& header, const BeginEdge& 
   return outcome;
 }
 
-Outcome CommandApplier::decide_write(EdgeOperation operation, const EdgeObservation& observation,
+Outcome CommandApplier::decide_write(const BeginHeader& header, const EdgeObservation& observation,
                                      const kv::CommandFields& fields, IntentRecord intent) {
   using enum EdgeOperation;
+  const EdgeOperation operation = header.operation;
   const std::optional<std::string_view>& properties = fields.properties;
   const bool is_present = observation.is_present != 0;
   const bool has_same_time = is_present && observation.stored_time_ms == intent.time_ms;
@@ -175,8 +179,14 @@ Outcome CommandApplier::decide_write(EdgeOperation operation, const EdgeObservat
     intent.time_ms = observation.stored_time_ms;
     intent.has_properties = state_.property_types.contains(intent.edge.type);
   }
-  intent.records =
-      get_local_records(range_, Section(intent.edge.get_forward_list()), intent.get_link());
+  const Section section(intent.edge.get_forward_list());
+  intent.records = get_local_records(range_, section, intent.get_link());
+  // A merge can join the index with a gap of ascending pages. The link then needs a Prepare, which
+  // revokes the seals. An undivided list has no gap.
+  if (state_.seals.is_sealed(section) && header.ignores_seals == 0 &&
+      !is_list_undivided(range_, section)) [[unlikely]] {
+    intent.records.link = false;
+  }
   if (intent.records.link && operation <= Remove &&
       state_.loss_set.refuses_write(intent.edge, intent.time_ms, SectionKind::Forward)) {
     return Outcome::Refused;
@@ -317,7 +327,9 @@ Outcome CommandApplier::finalize_version(const FinalizeHeader& header, const Ste
   if (intent == nullptr) return Outcome::Unchanged;
   if (can_undo_change(header.decision) && !intent->is_repair) {
     write_records(*intent, intent->records, edge.is_indexed != 0, !intent->is_add);
-    if (!intent->is_add) ++state_.undone_removal_count;
+    for (const std::weak_ptr<ListSet>& scan : state_.undone_lists) {
+      if (const auto lists = scan.lock()) lists->insert(intent->edge.get_forward_list());
+    }
   }
   // After these three decisions both links have a fence for this version, or no step of it was ever
   // sent, so later versions need not exceed its expiry.
@@ -348,6 +360,15 @@ void CommandApplier::confirm_intents(std::string_view id_bytes) {
       Intent* intent = state_.intents.find_intent(ids.read_value<IntentId>());
       if (intent != nullptr) finalize_intent(*intent, Outcome::Applied, /*is_undone=*/false);
     }
+  }
+}
+
+void CommandApplier::pass_check(IntentId id) {
+  Intent* intent = state_.intents.find_intent(id);
+  if (intent == nullptr) return;
+  intent->needs_check = false;
+  if (coordinator_ != nullptr && intent->phase == IntentPhase::Committed) {
+    coordinator_->report_outcome(*intent, Outcome::Applied);
   }
 }
 

@@ -30,12 +30,13 @@ class CommandApplier {
   void apply_begin(const BeginCommand& command);
   Outcome begin_write(const BeginHeader& header, const BeginEdge& edge,
                       const kv::CommandFields& fields);
-  Outcome decide_write(EdgeOperation operation, const EdgeObservation& observation,
+  Outcome decide_write(const BeginHeader& header, const EdgeObservation& observation,
                        const kv::CommandFields& fields, IntentRecord intent);
   Outcome prepare_link(const PrepareHeader& header, const StepEdge& edge);
   Outcome commit_link(const CommitHeader& header, const StepEdge& edge);
   Outcome finalize_version(const FinalizeHeader& header, const StepEdge& edge);
   void confirm_intents(std::string_view id_bytes);
+  void pass_check(IntentId id);
   void build_index(std::string_view bytes);
   void claim_type(const ClaimTypeHeader& header, const kv::Responder* responder);
   void update_loss(const LossUpdate& update);

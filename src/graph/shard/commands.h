@@ -24,12 +24,13 @@ enum class CommandKind : uint8_t {
   Unseal,          // This byte.
   ClaimType,       // ClaimTypeHeader.
   UpdateLoss,      // This byte, and an encoded LossUpdate.
+  PassCheck,       // This byte, and the 64-bit ID of an intent whose conditions were true.
 };
 
 inline CommandKind get_command_kind(std::string_view command) {
   const auto kind = load_value<CommandKind>(command.data());
   // A replica that skipped or guessed a command of a later release would diverge.
-  HIVEGRAPH_CHECK(kind <= CommandKind::UpdateLoss, "unknown command kind {}",
+  HIVEGRAPH_CHECK(kind <= CommandKind::PassCheck, "unknown command kind {}",
                   static_cast<int>(kind));
   return kind;
 }
@@ -44,7 +45,8 @@ struct BeginHeader {
   uint8_t is_retry : 1 = 0;    // See kv::Request.
   uint8_t is_partial : 1 = 0;  // The request has several commands, which share its reply.
   uint8_t is_traced : 1 = 0;   // Reserved.
-  uint8_t reserved : 1 = 0;
+  // Set for the commands of store versions 1 to 6, which had no seals of ascending pages.
+  uint8_t ignores_seals : 1 = 0;
   EdgeType type{};
   uint32_t edge_count = 0;
   // `sender` and `first_sequence` + EdgeRecord::ordinal are the request ID of an edge.

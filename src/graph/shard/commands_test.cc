@@ -90,7 +90,8 @@ TEST(CommandsTest, OtherCommandsHaveTheirStoredBytes) {
   expect_bytes(format_command({.step = WriteStep::ClaimType, .is_add = 1}),
                "08 01 0700 00000000 0900000000000000");
   using enum CommandKind;
-  expect_bytes(view_bytes(std::array{ConfirmIntents, Seal, Unseal, UpdateLoss}), "04 06 07 09");
+  expect_bytes(view_bytes(std::array{ConfirmIntents, Seal, Unseal, UpdateLoss, PassCheck}),
+               "04 06 07 09 0a");
 }
 
 TEST(CommandsTest, RowsHaveTheirStoredBytes) {

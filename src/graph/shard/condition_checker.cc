@@ -57,6 +57,7 @@ void ConditionChecker::read_guard(IntentId id, size_t guard_index, const Guard& 
   const GuardState expected = guard.must_exist ? GuardState::Present : GuardState::Absent;
   const auto on_reply = [=, this](const Check&, std::string_view reply) {
     const auto state = load_value<GuardState>(reply.data());
+    if (state == GuardState::Lost) return record_result(id, guard_index, Outcome::Refused);
     const Outcome failure =
         state == GuardState::Contended ? Outcome::Aborted : make_rejection(guard_index);
     record_result(id, guard_index, state == expected ? Outcome::Applied : failure);
@@ -72,7 +73,9 @@ void ConditionChecker::count_part(IntentId id, IndexCount sum) {
     count.min_edge_count += sum.min_edge_count;
     count.max_edge_count += sum.max_edge_count;
     count.last_version = std::max(count.last_version, sum.last_version);
-    if (count.min_edge_count >= check.max_degree) {
+    if (count.has_loss) {
+      record_result(id, degree_condition_index, Outcome::Refused);
+    } else if (count.min_edge_count >= check.max_degree) {
       record_result(id, degree_condition_index, make_rejection(degree_condition_index));
     } else if (count.next_target) {
       count_part(id, count);

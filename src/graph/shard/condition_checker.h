@@ -21,10 +21,15 @@ namespace hivegraph::graph {
 //   has passed. That leader can therefore undo a rejected write without asking another shard.
 // - Any other holder of the intent cannot know the result, and vetoes the write at both links. The
 //   first of veto and commit wins there, and the sender repeats a write that has lost.
+//
+// The reverse shard can lose a commit. So the leader logs PassCheck beside its first step, and
+// replies only after both. The intent is then an ordinary one, and undoing any other loses no
+// acknowledged add.
 class ConditionChecker {
  public:
-  // Receives Applied if all conditions hold, the rejection of the first one that does not, or
-  // Aborted if the sender must repeat the write. It never runs inside start_check().
+  // Receives Applied if all conditions hold, the rejection of the first one that does not,
+  // Refused if that is in a range with a loss, or Aborted if the sender must repeat the write. It
+  // never runs inside start_check().
   using Listener = Callback<IntentId, Outcome>;
 
   ConditionChecker(LeaderContext& context, Listener on_checked)

@@ -32,6 +32,7 @@ enum class GuardState : uint8_t {
   // The guard has an intent of a higher rank whose own check is in progress. That check can have
   // missed the reader's intent, so the reader must yield to it.
   Contended,
+  Lost,  // The guard's index entry is in a range with an unrepaired loss.
 };
 
 // The reply to CountIndex is the encoding of this. It excludes the reader's edge.
@@ -41,6 +42,7 @@ struct IndexCount {
   uint64_t max_edge_count = 0;
   uint64_t last_version = 0;            // Later intents of the shard have greater versions.
   std::optional<VertexId> next_target;  // Where the index continues in another shard.
+  bool has_loss = false;                // The counted part has an unrepaired loss.
 };
 
 }  // namespace hivegraph::graph

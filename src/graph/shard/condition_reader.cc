@@ -1,5 +1,7 @@
 #include "graph/shard/condition_reader.h"
 
+#include <algorithm>
+
 #include "base/codec.h"
 #include "graph/shard/command_applier.h"
 
@@ -21,6 +23,16 @@ bool is_later_check(const Intent& intent, const IntentRank& reader) {
   return intent.phase == IntentPhase::Checking && IntentRank{intent.version, intent.edge} >= reader;
 }
 
+// Whether the section of `start_key` has an unrepaired loss from that key on. The repair can still
+// change such entries, so they prove no condition.
+bool has_loss_in_section(const ShardState& state, std::string_view start_key) {
+  const Section section = Section::from_key(start_key);
+  return std::ranges::any_of(state.loss_set.losses, [&](const Loss& loss) {
+    return loss.phase == LossPhase::Unrepaired && loss.range.end > start_key &&
+           section.overlaps(loss.range);
+  });
+}
+
 }  // namespace
 
 ForwardList ConditionReader::open_list(const EdgeId& edge) const {
@@ -32,6 +44,11 @@ ForwardList ConditionReader::open_list(const EdgeId& edge) const {
 // for the outcome as ReadExecutor does. An intent that follows the read index began after the read.
 kv::Progress ConditionReader::check_guard(const kv::Request& request) {
   const ConditionRead read = parse_read(request);
+  if (state_.shard.has_unrecorded_loss() ||
+      state_.loss_set.refuses_write(read.edge, /*time_ms=*/0, SectionKind::Index)) {
+    state_.shard.send_reply(request.responder, view_bytes(GuardState::Lost));
+    return kv::Progress::Done;
+  }
   const Intent* intent = state_.intents.find_index_intent(read.edge);
   GuardState result{};
   if (intent == nullptr || !is_undecided(*intent)) {
@@ -80,6 +97,7 @@ kv::Progress ConditionReader::count_index(const kv::Request& request) {
   const std::optional<Link> next =
       Section::from_key(request.key).parse_position_key(state_.shard.get_descriptor().range.end);
   if (next) count.next_target = next->neighbor;
+  count.has_loss = state_.shard.has_unrecorded_loss() || has_loss_in_section(state_, request.key);
   state_.shard.send_reply(request.responder, encode(count));
   return kv::Progress::Done;
 }

@@ -51,7 +51,7 @@ Outcome decide_expired_commit(const CommitHeader& header, bool is_present, const
   const bool is_in_requested_state = is_present == (header.flags.is_add != 0);
   if (loss != nullptr && header.flags.is_client_write()) {
     if (header.version > loss->max_lost_version) return Outcome::Aborted;
-    if (!is_in_requested_state) return Outcome::Lost;
+    return is_in_requested_state ? Outcome::UnchangedAfterLoss : Outcome::Lost;
   }
   return is_in_requested_state ? Outcome::Unchanged : Outcome::Aborted;
 }
@@ -238,7 +238,7 @@ void Coordinator::send_direct_reply(const kv::Responder& commit_responder,
 const kv::Responder* Coordinator::find_direct_responder(const Intent& intent) const {
   const PendingReply* reply = intent.reply;
   if (reply == nullptr || reply->outcomes.size() != 1 || reply->part.reply || intent.is_repair ||
-      intent.is_restore ||
+      intent.is_restore || intent.needs_check ||
       reply->responder.address.node == context_.common.endpoint.get_local_address().node) {
     return nullptr;
   }
@@ -464,6 +464,8 @@ void Coordinator::finish_check(IntentId id, Outcome result) {
   if (intent == nullptr) return;
   intent->check_result = result;
   if (result != Outcome::Applied) return propose_local_outcome(*intent, WriteStep::Refuse);
+  state_.shard.propose_command(
+      std::string(view_bytes(CommandKind::PassCheck)).append(view_bytes(id)), nullptr);
   send_step(intent->is_prepared ? WriteStep::Commit : WriteStep::Prepare, std::array{intent});
 }
 
@@ -618,6 +620,13 @@ void Coordinator::handle_step_reply(const StepRequest& request, std::string_view
       case Outcome::Applied:
         admitted.push_back(intent);
         break;
+      case Outcome::UnchangedAfterLoss:
+        // A stale link does not show that the conditions were true.
+        if (intent->needs_check && !precedes_own_loss(state_, *intent)) {
+          finalize_lost_write(*intent);
+          break;
+        }
+        [[fallthrough]];
       case Outcome::Unchanged:
         finalize_unchanged_write(*intent, request.step);
         break;
@@ -669,7 +678,8 @@ void Coordinator::confirm_intents(IntentSpan intents) {
   IntentList remote_links;
   for (Intent* intent : intents) {
     record_commit(*intent);
-    report_outcome(*intent, Outcome::Applied);
+    // The reply to a checked add also waits until its PassCheck has applied.
+    if (!intent->needs_check || intent->reply == nullptr) report_outcome(*intent, Outcome::Applied);
     if (!intent->records.link) remote_links.push_back(intent);
   }
   send_step(WriteStep::Confirm, remote_links);
@@ -719,17 +729,19 @@ void Coordinator::finalize_unchanged_write(Intent& intent, WriteStep answered_st
   if (intent.is_repair || intent.is_restore) {
     return propose_outcome(intent, WriteStep::ExpireRepair);
   }
-  confirm_if_prepared(intent);
+  confirm_if_prepared(intent, /*requires_proof=*/false);
 }
 
 // The write can have been acknowledged, so an intact range keeps it, and the repair completes it.
-// After a loss of this range, a forward link in another shard decides for itself.
+// After a loss of this range, a forward link in another shard decides for itself. An add that needs
+// a check was not acknowledged, and its conditions can have been false.
 void Coordinator::finalize_lost_write(Intent& intent) {
   if (precedes_own_loss(state_, intent)) return propose_local_outcome(intent, WriteStep::Abort);
-  confirm_if_prepared(intent);
+  if (intent.needs_check && intent.is_prepared) return propose_outcome(intent, WriteStep::Abort);
+  confirm_if_prepared(intent, /*requires_proof=*/intent.needs_check);
 }
 
-void Coordinator::confirm_if_prepared(Intent& intent) {
+void Coordinator::confirm_if_prepared(Intent& intent, bool requires_proof) {
   if (intent.is_prepared) return propose_outcome(intent, WriteStep::Confirm);
   intent.phase = IntentPhase::Requested;
   intent.request_time = MonotonicTime::max();
@@ -743,7 +755,7 @@ void Coordinator::confirm_if_prepared(Intent& intent) {
     checked->phase = IntentPhase::Idle;
     self->schedule_retry();
   };
-  check_forward_link(context_.common.router, intent,
+  check_forward_link(context_.common.router, intent, requires_proof,
                      context_.common.reactor.get_time() + unreachable_timeout,
                      std::move(on_checked));
 }

@@ -104,7 +104,7 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
   void propose_local_outcome(Intent& intent, WriteStep step);
   void finalize_unchanged_write(Intent& intent, WriteStep answered_step);
   void finalize_lost_write(Intent& intent);
-  void confirm_if_prepared(Intent& intent);
+  void confirm_if_prepared(Intent& intent, bool requires_proof);
   void propose_confirmations();
 
   void schedule_retry();

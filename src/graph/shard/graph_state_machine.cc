@@ -178,7 +178,12 @@ void GraphStateMachine::stop_serving() {
 kv::Progress GraphStateMachine::execute_read(const kv::Request& request) {
   if (kv::is_change_message(request.payload)) return state_.changes.execute_read(request);
   const auto kind = load_value<ReadKind>(request.payload.data());
-  if (kind == ReadKind::Losses) return loss_recorder_->read_losses(request);
+  if (kind == ReadKind::Losses) {
+    // A shard of a gap can have lost its seals, and could then not revoke them. It accepts no write
+    // before a repair, which first reads the losses of every shard.
+    gap_tracker_ = std::make_unique<GapTracker>(context_->common);
+    return loss_recorder_->read_losses(request);
+  }
   if (kind == ReadKind::CheckGuard) return condition_reader_->check_guard(request);
   if (kind == ReadKind::CountIndex) return condition_reader_->count_index(request);
   if (kind == ReadKind::Vertices) {

@@ -39,7 +39,9 @@ struct IntentRecord {
   // Set on the index entry if the change stream will record the write. See ShardChanges.
   uint64_t change_version = 0;
   std::shared_ptr<const std::string> change_details;
-  bool needs_check = false;  // It must not commit before it has passed; see ConditionChecker.
+  // The log does not show that its conditions were true, so it has not been acknowledged. See
+  // ConditionChecker.
+  bool needs_check = false;
 
   Link get_link() const { return {time_ms, edge.target}; }
   Key get_key(SectionKind kind) const { return get_edge_key(edge, time_ms, kind); }

@@ -17,19 +17,20 @@ bool precedes_own_loss(const ShardState& state, const Intent& intent) {
          std::ranges::any_of(state.loss_set.losses, follows_intent);
 }
 
-void check_forward_link(kv::Router& router, const Intent& intent, MonotonicTime deadline,
-                        Callback<absl::StatusOr<bool>> on_done) {
+void check_forward_link(kv::Router& router, const Intent& intent, bool requires_proof,
+                        MonotonicTime deadline, Callback<absl::StatusOr<bool>> on_done) {
   const ReadRequest request = ReadRequest::for_list(ReadKind::Count, intent.edge.get_forward_list(),
                                                     {intent.get_link(), intent.get_link()});
   const Key key = request.get_key();
   const kv::RequestOptions options{kv::RequestKind::Read, kv::Priority::Critical, deadline};
   router.send_request(
       key.view(), view_bytes(request), options,
-      [&router, key, options, is_add = intent.is_add,
+      [&router, key, options, is_add = intent.is_add, requires_proof,
        on_done = std::move(on_done)](const absl::StatusOr<std::string_view>& count) mutable {
         if (!count.ok()) return on_done(count.status());
         const bool is_present = load_value<uint64_t>(ReadReply(*count).body.data()) > 0;
         if (is_present == is_add) return on_done(true);
+        if (requires_proof) return on_done(false);
         // This read comes second, so it shows every loss that has affected the link.
         router.send_request(key.view(), view_bytes(ReadKind::Losses), options,
                             [key, on_done = std::move(on_done)](

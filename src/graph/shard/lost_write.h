@@ -12,8 +12,9 @@ namespace hivegraph::graph {
 bool precedes_own_loss(const ShardState& state, const Intent& intent);
 
 // For the index entry of a split list. Returns false if an intact forward link shows that the
-// write was never prepared, and so never committed. It waits for that link's own intent.
-void check_forward_link(kv::Router& router, const Intent& intent, MonotonicTime deadline,
-                        Callback<absl::StatusOr<bool>> on_done);
+// write was never prepared, and so never committed. With `requires_proof`, a link with a loss
+// that lacks the write counts so too. It waits for that link's own intent.
+void check_forward_link(kv::Router& router, const Intent& intent, bool requires_proof,
+                        MonotonicTime deadline, Callback<absl::StatusOr<bool>> on_done);
 
 }  // namespace hivegraph::graph

@@ -1,8 +1,11 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <memory>
+#include <vector>
 
 #include "graph/changes/shard_changes.h"
 #include "graph/graph_options.h"
@@ -18,6 +21,7 @@ namespace hivegraph::graph {
 
 using Outcomes = absl::InlinedVector<Outcome, 16>;
 using IntentList = absl::InlinedVector<Intent*, 2>;
+using ListSet = absl::flat_hash_set<ListId>;
 using TypeClaims = absl::btree_map<EdgeType, uint64_t /*hash of the name*/>;
 
 // A command of store versions 1 to 6 applies edge by edge, and a checkpoint can divide it. That
@@ -50,8 +54,8 @@ struct ShardState {
   PropertyTypes property_types;
   ShardChanges changes;
 
-  // The removals that were undone since this replica was created.
-  uint64_t undone_removal_count = 0;
+  // For each vertex scan in progress, the forward lists of the writes undone since its start.
+  std::vector<std::weak_ptr<ListSet>> undone_lists;
 
   UndecidedLinkCache undecided_links;  // Empty unless the replica serves.
 

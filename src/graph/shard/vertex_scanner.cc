@@ -35,14 +35,12 @@ Section find_next_section(const VertexScanRequest& request, std::string_view key
 
 }  // namespace
 
-void VertexScanner::start_scan(const kv::Request& request) {
-  scan_prefixes(load_value<VertexScanRequest>(request.payload.data()), request.responder,
-                request.deadline);
-}
-
-void VertexScanner::scan_prefixes(const VertexScanRequest& request, const kv::Responder& responder,
-                                  MonotonicTime deadline) {
-  const uint64_t undone_removal_count = state_.undone_removal_count;
+void VertexScanner::start_scan(const kv::Request& received) {
+  const auto request = load_value<VertexScanRequest>(received.payload.data());
+  const kv::Responder& responder = received.responder;
+  const auto undone_lists = std::make_shared<ListSet>();
+  std::erase_if(state_.undone_lists, [](const auto& lists) { return lists.expired(); });
+  if (request.direction == Direction::Out) state_.undone_lists.push_back(undone_lists);
   kv::ScanOptions options{
       .range = {std::string(request.get_first_section().get_start_key()),
                 std::string(get_last_section(request, request.last_hash).get_start_key()) + '\0'},
@@ -50,22 +48,19 @@ void VertexScanner::scan_prefixes(const VertexScanRequest& request, const kv::Re
       .key_filter = request.direction == Direction::Out ? is_list_start<SectionKind::Forward>
                                                         : is_list_start<SectionKind::Reverse>,
       .responder = responder,
-      .deadline = deadline};
+      .deadline = received.deadline};
   // The next page starts behind the rows of a partition of the change stream, which can be large.
   for (const ChangePartition& partition : state_.changes.get_partitions()) {
     const std::string start_key = get_storage_range(partition.get_state().index).start;
     if (options.range.contains(start_key)) options.range.end = start_key;
   }
   state_.shard.scan_keys(std::move(options), [=, this](const kv::ScanResult& result) {
-    // The scan can have missed a list whose only link had a removal that has aborted since.
-    if (state_.undone_removal_count != undone_removal_count)
-      return scan_prefixes(request, responder, deadline);
-    state_.shard.send_reply(responder, encode(build_page(request, result)));
+    state_.shard.send_reply(responder, encode(build_page(request, result, *undone_lists)));
   });
 }
 
-VertexPage VertexScanner::build_page(const VertexScanRequest& request,
-                                     const kv::ScanResult& result) const {
+VertexPage VertexScanner::build_page(const VertexScanRequest& request, const kv::ScanResult& result,
+                                     const ListSet& undone_lists) const {
   absl::btree_set<std::string> start_keys;
   const auto add_if_covered = [&](const Section& section) {
     if (section == select_section(request, section.get_vertex_hash(), section.get_type()) &&
@@ -75,7 +70,8 @@ VertexPage VertexScanner::build_page(const VertexScanRequest& request,
     }
   };
   for (const auto& [key, value] : result.rows) add_if_covered(Section::from_key(key));
-  // The prefix does not tell whether a list is empty if it is split, or if a write is undecided.
+  // The prefix does not tell whether a list is empty if it is split, or if a write was undecided
+  // during the scan.
   absl::btree_set<std::string> unconfirmed_keys;
   const auto add_unconfirmed = [&](const Section& section) {
     add_if_covered(section);
@@ -83,6 +79,7 @@ VertexPage VertexScanner::build_page(const VertexScanRequest& request,
   };
   const std::string& shard_end = state_.shard.get_descriptor().range.end;
   if (shard_end.size() == position_key_size_bytes) add_unconfirmed(Section::from_key(shard_end));
+  for (const ListId& list : undone_lists) add_unconfirmed(Section(list));
   for (const Intent* intent : state_.intents.list_intents()) {
     if (request.direction == Direction::Out && intent->phase != IntentPhase::Committed) {
       add_unconfirmed(Section(intent->edge.get_forward_list()));

@@ -12,12 +12,11 @@ class VertexScanner {
   explicit VertexScanner(ShardState& state) : state_(state) {}
 
   // Answers a VertexScanRequest, later.
-  void start_scan(const kv::Request& request);
+  void start_scan(const kv::Request& received);
 
  private:
-  void scan_prefixes(const VertexScanRequest& request, const kv::Responder& responder,
-                     MonotonicTime deadline);
-  VertexPage build_page(const VertexScanRequest& request, const kv::ScanResult& result) const;
+  VertexPage build_page(const VertexScanRequest& request, const kv::ScanResult& result,
+                        const ListSet& undone_lists) const;
 
   ShardState& state_;
 };

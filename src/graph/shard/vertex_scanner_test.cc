@@ -30,6 +30,26 @@ class VertexScannerTest : public GraphFixture {
     return vertices;
   }
 
+  // Scans the first shard while a write that has just been sent waits for the shard of
+  // `awaited_list`. The scan completes after the write has failed.
+  std::vector<VertexId> scan_while_write_is_undone(const ListId& awaited_list,
+                                                   const PendingResult<bool>& write_result) {
+    TestShard& awaited_shard = find_shard(Section(awaited_list).get_start_key());
+    TestShard& scanned_shard = *list_shards().front();
+    awaited_shard.is_paused = scanned_shard.is_scan_completion_paused = true;
+    simulation.run_for(20ms);
+    PendingResult<VertexPage> page;
+    draw_service().list_vertices({.type = test_type, .direction = Direction::Out}, get_deadline(),
+                                 store_result(page));
+    simulation.run_for(20ms);
+    EXPECT_FALSE(write_result.has_value());
+    awaited_shard.is_paused = false;
+    awaited_shard.wake_reads();
+    EXPECT_FALSE(wait_for_result(write_result).ok());
+    scanned_shard.is_scan_completion_paused = false;
+    return wait_for_result(page).value().vertices;
+  }
+
   const Section boundary{boundary_hash, test_type, SectionKind::Index};
 };
 
@@ -110,6 +130,25 @@ TEST_F(VertexScannerTest, OmitsListOfAnAddThatNeverCommits) {
   resend_requests(find_shard(Section(edge.get_reverse_list()).get_start_key()));
   EXPECT_THAT(wait_for_result(page).value().vertices, testing::IsEmpty());
   expect_edge_time(edge, std::nullopt);
+}
+
+TEST_F(VertexScannerTest, OmitsListOfAnAddThatIsRejectedDuringTheScan) {
+  const EdgeId edge{test_type, invert_vertex_hash(1), VertexId{1}};
+  const EdgeId guard = make_edge(3, 4);
+  PendingResult<bool> result;
+  draw_service().add_edge_if(edge, 1, {}, {.guards = {{guard, /*must_exist=*/true}}},
+                             get_deadline(), store_result(result));
+  EXPECT_THAT(scan_while_write_is_undone(guard.get_forward_list(), result), testing::IsEmpty());
+  EXPECT_TRUE(find_rejected_condition(wait_for_result(result).status()));
+}
+
+TEST_F(VertexScannerTest, ReturnsListOfARemovalThatIsRefusedDuringTheScan) {
+  const EdgeId edge{test_type, add_list(test_type, 1), VertexId{1}};
+  report_loss(find_shard(Section(edge.get_reverse_list()).get_start_key()));
+  PendingResult<bool> result;
+  draw_service().remove_edge(edge, get_deadline(), store_result(result));
+  EXPECT_THAT(scan_while_write_is_undone(edge.get_reverse_list(), result),
+              testing::ElementsAre(edge.source));
 }
 
 TEST_F(VertexScannerTest, ReturnsEachListOnceUnderWrites) {

@@ -94,6 +94,15 @@ class TestCluster : public TestStorage {
     start_shard(successor);
   }
 
+  // Restarts the leader of `shard` as after a recovery, and lets it record the loss.
+  void report_loss(TestShard& shard, bool TestShard::* flag = &TestShard::has_lost_writes) {
+    shard.stop_serving();
+    shard.*flag = true;
+    shard.machine->start_serving();
+    resend_requests(shard);
+    simulation.run_for(10ms);
+  }
+
   // Makes the routers resend their unanswered requests to `shard`.
   void resend_requests(const TestShard& shard) {
     for (const auto& [node, endpoint] : network.endpoints) {

@@ -89,7 +89,7 @@ class TestShard final : public kv::Shard {
     if (!timer_->is_scheduled()) timer_->schedule_after(1ms);
   }
   void scan_keys(kv::ScanOptions options, Callback<kv::ScanResult> on_scanned) override {
-    scans_.emplace_back(std::move(options), std::move(on_scanned));
+    scans_.push_back({std::move(options), std::move(on_scanned)});
     wake_reads();
   }
   void request_split(std::string_view key) override { requested_split_key = key; }
@@ -101,6 +101,8 @@ class TestShard final : public kv::Shard {
   bool is_log_paused = false;    // Requests are served, but their commands do not apply.
   bool has_lost_writes = false;  // Takes effect when serving starts.
   bool was_copied = false;       // Likewise.
+  // Scans read their rows, but their callbacks do not run.
+  bool is_scan_completion_paused = false;
   std::string requested_split_key;
 
  private:
@@ -108,6 +110,11 @@ class TestShard final : public kv::Shard {
     std::string command;
     ClusterTime stamp;
     std::optional<kv::Responder> responder;
+  };
+  struct Scan {
+    kv::ScanOptions options;
+    Callback<kv::ScanResult> on_scanned;
+    std::optional<kv::ScanResult> result;
   };
   struct QueuedRequest {
     rpc::Address source;
@@ -119,9 +126,14 @@ class TestShard final : public kv::Shard {
     if (is_paused) return;
     if (!is_log_paused) apply_log();
     for (Callback<>& retry : std::exchange(deferred_writes_, {})) retry();
-    for (auto& [options, on_scanned] : std::exchange(scans_, {})) on_scanned(run_scan(options));
+    for (Scan& scan : scans_) {
+      if (!scan.result) scan.result = run_scan(scan.options);
+    }
+    if (!is_scan_completion_paused) {
+      for (Scan& scan : std::exchange(scans_, {})) scan.on_scanned(scan.result.value());
+    }
     requests_.remove_if([this](QueuedRequest& request) { return execute_request(request); });
-    if (!log_.empty() || !requests_.empty()) wake_reads();
+    if (!log_.empty() || !requests_.empty() || !scans_.empty()) wake_reads();
   }
 
   bool execute_request(QueuedRequest& queued) {
@@ -165,7 +177,7 @@ class TestShard final : public kv::Shard {
   std::vector<Callback<>> deferred_writes_;
   std::deque<Entry> log_;
   std::list<QueuedRequest> requests_;
-  std::vector<std::pair<kv::ScanOptions, Callback<kv::ScanResult>>> scans_;
+  std::vector<Scan> scans_;
 };
 
 }  // namespace hivegraph::graph
