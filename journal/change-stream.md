@@ -62,6 +62,17 @@ Without a retention, a write tests one flag and carries its origin to the leader
 - Four seeds in about 110 had requests time out without a fault. I blamed the expiry's probes, which read a row of each partition four times a second, and made them
   wait until the oldest row is due. But the cause was a split's search for its median, whose pages of large values never fitted together. It now takes fewer samples.
 
+## Independent test
+
+A tester who wrote none of this found no lost, repeated or reordered record, and these faults:
+
+| Fault | Evidence | Fix |
+|---|---|---|
+| A cursor from the oldest record stood where the next expiry dropped records. | With a retention of 3 s and up to 20,000 adds a second, 5 of 15 new runs of `changes` got `EXPIRED`. | Expired records stay readable for a grace period, and 15 of 15 pass. A cursor that floats until its first read would hide a gap, and dropping less often in larger steps leaves the probability unchanged. |
+| `changes` compared commit times with one node's `TIME`. | With that clock an hour behind, it exited with 0 after one page. With it an hour ahead, it did not end. | It waits for the greatest clock of the shards. |
+| Updates that changed nothing kept their properties for two `Advance` intervals, and no limit counted them. | Repeating 64 KiB properties took nodes of 128 MiB to a peak of 122 to 126 MiB, and to 107 or 108 MiB without a retention. | They keep none, and the peak is 109 to 111 MiB. |
+| A run that appended to an incomplete line made its first record unreadable. | A test with such a file | It ends that line first. |
+
 ## Limits
 
 - The 16 partitions are fixed, and one holds all changes of keys. At 400,000 writes a second, a day makes each about 73 GB, which a move copies whole.

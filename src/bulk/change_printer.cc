@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <array>
 #include <chrono>
+#include <filesystem>
 #include <fstream>
 #include <future>
 #include <nlohmann/json.hpp>
@@ -127,9 +128,23 @@ absl::Status sync_output() {
   return absl::ErrnoToStatus(errno, "cannot sync standard output");
 }
 
-uint64_t read_node_time_ms(client::Client& client) {
-  const client::Reply time = client.execute({"TIME"}, client::Retry::Always);
-  return (time.get_element(0).get_unsigned() * 1000) + (time.get_element(1).get_unsigned() / 1000);
+// A killed run can have left part of a line in the file that this one appends to.
+absl::Status end_incomplete_line() {
+  const std::filesystem::path path = "/dev/stdout";
+  std::error_code ignored_error;
+  if (!std::filesystem::is_regular_file(path, ignored_error)) return absl::OkStatus();
+  char last_byte = '\n';
+  std::ifstream(path).seekg(-1, std::ios::end).get(last_byte);
+  return write_output(last_byte == '\n' ? "" : "\n");
+}
+
+// A node's wall clock can differ from the commit times by any amount. The result is positive, so
+// that the cursor is read at least once.
+uint64_t read_latest_commit_time_ms(client::Client& client) {
+  const client::Reply info = client.execute({"CHANGES.INFO"}, client::Retry::Always);
+  size_t index = 0;
+  while (info.get_element(index).get_string() != "latest_time") index += 2;
+  return std::max<uint64_t>(info.get_element(index + 1).get_unsigned(), 1);
 }
 
 }  // namespace
@@ -138,7 +153,8 @@ absl::Status print_changes(client::Client& client, const ChangePrinterOptions& o
   if (!options.edge_type.empty())
     RETURN_IF_ERROR(check_edge_type_exists(client, options.edge_type));
   ASSIGN_OR_RETURN(const std::string first_cursor, open_cursor(client, options));
-  const uint64_t end_time_ms = options.follows ? UINT64_MAX : read_node_time_ms(client);
+  const uint64_t end_time_ms = options.follows ? UINT64_MAX : read_latest_commit_time_ms(client);
+  RETURN_IF_ERROR(end_incomplete_line());
   const auto read_page = [&](const std::string& cursor) {
     client::Command command = {"CHANGES.READ", cursor,  "LIMIT",
                                "5000",         "BLOCK", options.follows ? "1000" : "100"};
@@ -170,7 +186,7 @@ absl::Status print_changes(client::Client& client, const ChangePrinterOptions& o
     if (!is_stalled) continue;
     return absl::UnavailableError(fmt::format(
         "the changes are complete only up to commit time {}, because a shard is unavailable or "
-        "its clock is behind; run the command again to continue",
+        "the clocks are behind; run the command again to continue",
         resolved_time_ms));
   }
   return absl::OkStatus();

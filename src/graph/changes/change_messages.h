@@ -26,6 +26,9 @@ struct ChangeRetention {
   uint64_t segment_size_bytes = 0;
 
   bool is_enabled() const { return seconds > 0; }
+  bool is_partition_too_large(uint64_t size_bytes) const {
+    return max_bytes != 0 && size_bytes > max_bytes / change_partition_count;
+  }
   auto operator<=>(const ChangeRetention&) const = default;
 };
 
@@ -44,7 +47,8 @@ struct ConfigureCommand {
 
 struct ConfigureReply {
   ChangeRetention retention;
-  std::string next_key;  // The end of the shard.
+  std::string next_key;         // The end of the shard.
+  uint64_t latest_time_ms = 0;  // No change of the shard has a greater commit time yet.
 };
 
 // A range of one shard's keys whose changes go to one partition.
@@ -92,7 +96,7 @@ struct PartitionPosition {
   bool operator==(const PartitionPosition&) const = default;
 };
 
-// Drops the records before `position`, and deletes some rows of dropped records.
+// Hides the records before `position` from new cursors, and deletes some rows of dropped records.
 struct ExpireCommand {
   PartitionIndex partition = 0;
   PartitionPosition position;  // The start of a segment.

@@ -13,6 +13,8 @@ namespace {
 constexpr Duration max_open_segment_age = 5s;
 // Several times the interval at which the age advances.
 constexpr Duration max_age_step = 2s;
+// A record is dropped at most twice this time after it has expired.
+constexpr Duration max_grace_period = 15s;
 constexpr uint64_t max_deletions_per_command = 1024;
 // Bounds the time that a read takes on its reactor if it skips most records.
 constexpr size_t max_scanned_bytes = mebibyte;
@@ -70,7 +72,7 @@ void ChangePartition::start_epoch(uint64_t cause) {
 }
 
 void ChangePartition::drop_all_records() {
-  state_.start = get_end();
+  state_.start = state_.next_start = state_.unexpired_start = get_end();
   state_.open_records = std::string();
   state_.open_header.offset_bytes = state_.start.offset_bytes;
   state_.open_header.resolved_time_ms = 0;
@@ -162,15 +164,26 @@ void ChangePartition::close_segment(storage::MutationBatch& batch) {
 }
 
 void ChangePartition::expire_records(const ExpireCommand& command, storage::MutationBatch& batch) {
-  if (command.position.segment > state_.start.segment &&
+  if (command.position.segment > state_.unexpired_start.segment &&
       command.position.segment <= state_.open_segment) {
-    state_.start = command.position;
+    state_.unexpired_start = command.position;
     state_.complete_from_ms = std::max(state_.complete_from_ms, command.max_time_ms + 1);
   }
   for (uint64_t count = 0; count < max_deletions_per_command && has_dropped_rows(); ++count) {
     batch.delete_row(storage::RowFamily::General,
                      get_segment_key(state_.index, state_.first_stored_segment++));
   }
+}
+
+void ChangePartition::drop_expired_records(const ChangeRetention& retention) {
+  if (retention.is_partition_too_large(get_end().offset_bytes - state_.start.offset_bytes)) {
+    state_.start = state_.next_start = state_.unexpired_start;
+  }
+  const Duration grace_period =
+      std::min<Duration>(std::chrono::seconds(retention.seconds), max_grace_period);
+  if (state_.age - state_.next_start_age < grace_period) return;
+  state_.start = std::exchange(state_.next_start, state_.unexpired_start);
+  state_.next_start_age = state_.age;
 }
 
 uint64_t ChangePartition::compute_resolved_time_ms() const {
@@ -199,7 +212,7 @@ std::optional<LocateReply> ChangePartition::locate_start(const LocateRequest& re
     return LocateReply{PartitionStatus::Starting};
   LocateReply reply{PartitionStatus::Ready,
                     state_.epoch,
-                    request.start == CursorStart::Now ? get_end() : state_.start,
+                    request.start == CursorStart::Now ? get_end() : state_.unexpired_start,
                     compute_resolved_time_ms(),
                     state_.complete_from_ms,
                     get_end().offset_bytes - state_.start.offset_bytes};

@@ -45,7 +45,11 @@ class ChangePartition {
     absl::btree_map<std::string, Source> sources;  // By start key. Empty without a retention.
     uint64_t complete_from_ms = 0;                 // See LocateReply.
     uint64_t first_stored_segment = 0;             // Those before `start` await their deletion.
-    PartitionPosition start;                       // Of the oldest retained record.
+    // These three are in ascending order. See drop_expired_records().
+    PartitionPosition start;  // Of the oldest readable record.
+    PartitionPosition next_start;
+    PartitionPosition unexpired_start;  // The oldest position of a new cursor.
+    Duration next_start_age{};          // When `next_start` was set.
     uint64_t open_segment = 0;
     SegmentHeader open_header;
     Duration first_append_age{};
@@ -68,7 +72,7 @@ class ChangePartition {
   bool is_recording() const { return !state_.sources.empty(); }
   bool has_dropped_rows() const { return state_.first_stored_segment < state_.start.segment; }
 
-  // These six are called during apply.
+  // These seven are called during apply.
 
   void start_recording(uint64_t epoch, ClusterTime now);
   void stop_recording();
@@ -81,6 +85,10 @@ class ChangePartition {
   // record.
   void advance_age(ClusterTime now, storage::MutationBatch& batch);
   void expire_records(const ExpireCommand& command, storage::MutationBatch& batch);
+  // An expired record stays readable for one to two grace periods, unless the partition exceeds its
+  // size limit. Otherwise the next expiry would end a cursor from the oldest record before its
+  // consumer could get ahead.
+  void drop_expired_records(const ChangeRetention& retention);
 
   // These three are for a leader, and return nullopt while a row loads.
 

@@ -94,12 +94,12 @@ Task<ChangeService::Replies> ChangeService::send_requests(std::vector<Request> r
 
 // A reply covers the keys of its shard at that time, and each later shard of those keys inherits
 // its retention or a greater one. So splits and merges cannot hide a key from this walk.
-Task<absl::StatusOr<ChangeRetention>> ChangeService::exchange_retention(ChangeRetention retention,
-                                                                        kv::RequestKind kind,
-                                                                        MonotonicTime deadline) {
+Task<absl::StatusOr<ChangeStreamStatus>> ChangeService::exchange_retention(
+    ChangeRetention retention, kv::RequestKind kind, MonotonicTime deadline) {
   const std::string payload =
       format_change_message(ChangeMessageKind::Configure, ConfigureCommand{retention});
   std::vector<KeyRange> ranges = divide_source_keys(context_.router.get_routes());
+  ChangeStreamStatus status{retention};
   while (!ranges.empty()) {
     std::vector<Request> requests;
     requests.reserve(ranges.size());
@@ -108,25 +108,27 @@ Task<absl::StatusOr<ChangeRetention>> ChangeService::exchange_retention(ChangeRe
                         co_await send_requests(std::move(requests), kind, deadline));
     for (size_t index = 0; index < ranges.size(); ++index) {
       auto reply = decode_trusted<ConfigureReply>(replies[index]);
-      retention = std::max(retention, reply.retention);
+      status.retention = std::max(status.retention, reply.retention);
+      status.latest_time_ms = std::max(status.latest_time_ms, reply.latest_time_ms);
       ranges[index].start = std::move(reply.next_key);
     }
     std::erase_if(ranges, [](const KeyRange& range) { return range.start >= range.end; });
   }
-  co_return retention;
+  co_return status;
 }
 
 // Every shard is read first, because any one can have lost its latest retention in a recovery.
 Task<absl::Status> ChangeService::set_retention(uint64_t seconds, uint64_t max_bytes,
                                                 MonotonicTime deadline) {
-  CO_ASSIGN_OR_RETURN(const ChangeRetention old,
+  CO_ASSIGN_OR_RETURN(const ChangeStreamStatus old_status,
                       co_await exchange_retention({}, kv::RequestKind::Read, deadline));
+  const ChangeRetention& old = old_status.retention;
   const ChangeRetention retention{old.generation + (old.is_enabled() == (seconds > 0) ? 0 : 1),
                                   old.revision + 1, seconds, max_bytes,
                                   context_.options.change_segment_bytes};
   const auto latest = co_await exchange_retention(retention, kv::RequestKind::Write, deadline);
   absl::Status status = latest.status();
-  if (status.ok() && latest->is_enabled()) {
+  if (status.ok() && latest->retention.is_enabled()) {
     const CursorRequest request{.includes_key_value_partition = true};
     status = (co_await locate_starts(request, deadline)).status();
   }
@@ -138,8 +140,7 @@ Task<absl::Status> ChangeService::set_retention(uint64_t seconds, uint64_t max_b
 }
 
 Task<absl::StatusOr<ChangeStreamStatus>> ChangeService::fetch_status(MonotonicTime deadline) {
-  ChangeStreamStatus status;
-  CO_ASSIGN_OR_RETURN(status.retention,
+  CO_ASSIGN_OR_RETURN(ChangeStreamStatus status,
                       co_await exchange_retention({}, kv::RequestKind::Read, deadline));
   if (!status.retention.is_enabled()) co_return status;
   const CursorRequest request{.includes_key_value_partition = true};

@@ -42,6 +42,7 @@ struct ChangeStreamStatus {
   uint64_t retained_bytes = 0;
   uint64_t complete_from_ms = 0;  // The earliest time at which cursors can start.
   uint64_t resolved_time_ms = 0;
+  uint64_t latest_time_ms = 0;  // No change that was acknowledged before the call is later.
 };
 
 // One reactor's interface to the change stream; see docs/changes.md. NotFound means that the stream
@@ -86,10 +87,11 @@ class ChangeService {
   // Sends them concurrently, and returns the first error if there is one.
   Task<Replies> send_requests(std::vector<Request> requests, kv::RequestKind kind,
                               MonotonicTime deadline);
-  // Sends `retention` to every shard, and returns the greatest one that they have.
-  Task<absl::StatusOr<ChangeRetention>> exchange_retention(ChangeRetention retention,
-                                                           kv::RequestKind kind,
-                                                           MonotonicTime deadline);
+  // Sends `retention` to every shard, and returns the greatest retention and latest time that they
+  // have.
+  Task<absl::StatusOr<ChangeStreamStatus>> exchange_retention(ChangeRetention retention,
+                                                              kv::RequestKind kind,
+                                                              MonotonicTime deadline);
   // Waits until the partitions have started.
   Task<absl::StatusOr<std::vector<LocateReply>>> locate_starts(CursorRequest request,
                                                                MonotonicTime deadline);

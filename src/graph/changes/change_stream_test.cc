@@ -131,6 +131,19 @@ TEST_F(ChangeStreamTest, PreviousPropertiesIncludeUnappliedUpdates) {
                                            Change{Remove, "", "c"}));
 }
 
+TEST_F(ChangeStreamTest, UpdatesThatChangeNothingKeepNoProperties) {
+  const std::string properties(10'000, 'p');
+  for (uint64_t target = 0; target < 10; ++target)
+    ASSERT_TRUE(*add_edge(make_edge(1, target), 5, properties));
+  const TestShard& shard = isolate_source();
+  ASSERT_EQ(read_changes()->size(), 10);
+  sleep_for(5s);
+  for (uint64_t target = 0; target < 10; ++target)
+    ASSERT_FALSE(*add_edge(make_edge(1, target), 5, properties));
+  EXPECT_LT(shard.machine->save_state().size(), properties.size());
+  EXPECT_THAT(*read_changes(), IsEmpty());
+}
+
 TEST_F(ChangeStreamTest, OutboxFollowsSplitsMergesAndLeadersAndDuplicatesAreDropped) {
   request_filter = [](const auto& request) { return !is_shipment(request); };
   std::vector<Change> expected;

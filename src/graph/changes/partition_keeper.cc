@@ -47,9 +47,9 @@ void PartitionKeeper::wait_for_row(PartitionIndex index) {
 
 bool PartitionKeeper::expire_partition(const ChangePartition& partition) {
   const ChangePartition::State& state = partition.get_state();
-  ExpireCommand command{state.index, state.start};
+  ExpireCommand command{state.index, state.unexpired_start};
   const bool is_complete = find_expired_records(partition, command);
-  const bool has_progress = command.position != state.start;
+  const bool has_progress = command.position != state.unexpired_start;
   if (has_progress || partition.has_dropped_rows()) {
     last_proposal_ = changes_.get_shard().propose_command(
         format_change_message(ChangeMessageKind::Expire, command), nullptr);
@@ -65,7 +65,7 @@ bool PartitionKeeper::is_expired(const ChangePartition& partition,
   const uint64_t size_bytes = partition.get_end().offset_bytes - header.offset_bytes;
   return partition.get_state().age - header.last_append_age >
              std::chrono::seconds(retention.seconds) ||
-         (retention.max_bytes != 0 && size_bytes > retention.max_bytes / change_partition_count);
+         retention.is_partition_too_large(size_bytes);
 }
 
 bool PartitionKeeper::find_expired_records(const ChangePartition& partition,

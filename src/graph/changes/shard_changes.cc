@@ -50,12 +50,20 @@ uint64_t ShardChanges::assign_version(const kv::CommandFields& fields) {
   return ++source_.last_version;
 }
 
+std::string_view ShardChanges::find_previous_properties(const EdgeId& edge,
+                                                        const kv::CommandFields& fields) const {
+  for (const RecentProperties* recent : {&source_.recent_properties, &source_.older_properties}) {
+    if (const auto element = recent->find(edge); element != recent->end()) return element->second;
+  }
+  return fields.previous_value;
+}
+
 std::string ShardChanges::take_previous_properties(const EdgeId& edge,
                                                    const kv::CommandFields& fields) {
-  for (RecentProperties* recent : {&source_.recent_properties, &source_.older_properties}) {
-    if (auto element = recent->extract(edge)) return std::move(element.mapped());
-  }
-  return std::string(fields.previous_value);
+  std::string properties(find_previous_properties(edge, fields));
+  source_.recent_properties.erase(edge);
+  source_.older_properties.erase(edge);
+  return properties;
 }
 
 void ShardChanges::begin_change(IntentRecord& intent, const kv::CommandFields& fields) {
@@ -84,10 +92,11 @@ void ShardChanges::record_change(const IntentRecord& intent) {
 void ShardChanges::record_update(const EdgeId& edge, uint64_t time_ms,
                                  const kv::CommandFields& fields) {
   if (!is_enabled_) return;
-  const std::string previous = take_previous_properties(edge, fields);
   const std::string_view properties = fields.properties.value_or("");
+  // Only recorded updates become recent properties, so the outbox's limit bounds those too.
+  if (properties == find_previous_properties(edge, fields)) return;
+  const std::string previous = take_previous_properties(edge, fields);
   source_.recent_properties[edge] = properties;
-  if (properties == previous) return;
   add_record({ChangeOperation::Update, assign_version(fields), edge, time_ms,
               ChangeDetails{fields.origin, properties, previous}.encode_details()});
 }
@@ -222,6 +231,7 @@ void ShardChanges::apply_advance(const AdvanceCommand& command, storage::Mutatio
   source_.older_properties = std::exchange(source_.recent_properties, {});
   for (ChangePartition& partition : partitions_) {
     partition.advance_age(shard_.get_shard_time(), batch);
+    partition.drop_expired_records(source_.retention);
   }
   if (shipper_) shipper_->ship_queues();
 }
@@ -236,6 +246,7 @@ void ShardChanges::apply_shipment(const Shipment& shipment, storage::MutationBat
 void ShardChanges::apply_expiry(const ExpireCommand& command, storage::MutationBatch& batch) {
   if (ChangePartition* partition = find_partition(command.partition)) {
     partition->expire_records(command, batch);
+    partition->drop_expired_records(source_.retention);
   }
   remove_unused_partitions();
   update_leader_roles();
@@ -324,7 +335,8 @@ void ShardChanges::update_leader_roles() {
 
 void ShardChanges::send_retention(const kv::Responder& responder) {
   shard_.send_reply(responder,
-                    encode(ConfigureReply{source_.retention, shard_.get_descriptor().range.end}));
+                    encode(ConfigureReply{source_.retention, shard_.get_descriptor().range.end,
+                                          get_commit_time_ms(source_.last_version)}));
 }
 
 void ShardChanges::propose_retention(const ChangeRetention& retention,

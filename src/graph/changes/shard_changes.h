@@ -108,6 +108,8 @@ class ShardChanges final : public kv::ChangeRecorder {
 
   void advance_clock(uint64_t wall_time_ms);
   uint64_t assign_version(const kv::CommandFields& fields);
+  std::string_view find_previous_properties(const EdgeId& edge,
+                                            const kv::CommandFields& fields) const;
   // Also forgets them, because the calling write replaces them.
   std::string take_previous_properties(const EdgeId& edge, const kv::CommandFields& fields);
   void add_record(const ChangeRecord& record);

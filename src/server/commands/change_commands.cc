@@ -155,11 +155,9 @@ void describe_changes(Request& request, ArgumentReader& /*arguments*/) {
   if (!require_cluster(request)) return;
   const auto write_status = [](ReplyWriter& writer, const graph::ChangeStreamStatus& status) {
     const std::pair<std::string_view, uint64_t> fields[] = {
-        {"retention_seconds", status.retention.seconds},
-        {"max_bytes", status.retention.max_bytes},
-        {"retained_bytes", status.retained_bytes},
-        {"oldest_time", status.complete_from_ms},
-        {"resolved_time", status.resolved_time_ms}};
+        {"retention_seconds", status.retention.seconds}, {"max_bytes", status.retention.max_bytes},
+        {"retained_bytes", status.retained_bytes},       {"oldest_time", status.complete_from_ms},
+        {"resolved_time", status.resolved_time_ms},      {"latest_time", status.latest_time_ms}};
     writer.write_map_header(std::size(fields));
     for (const auto& [name, value] : fields) {
       writer.write_bulk_string(name);
