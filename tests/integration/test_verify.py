@@ -52,6 +52,8 @@ class FakeGraph:
                 return self.execute_command(write)
             case ["INFO", *_]:
                 return b"# Server\r\ncluster_id:1\r\nreactor_count:1\r\n"
+            case ["CLIENT", "SETNAME", _] | ["CHANGES.MARKPURGE", *_]:
+                return b"OK"
             case ["ADMIN.STATUS"]:
                 return b'{"nodes": []}'
             case ["ADMIN.CHECKSUM"]:
