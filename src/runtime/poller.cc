@@ -71,14 +71,18 @@ void Poller::add_descriptor(int descriptor, uint32_t epoll_events, void* tag) co
   check_result(epoll_ctl(epoll_descriptor_, EPOLL_CTL_ADD, descriptor, &event), "epoll_ctl");
 }
 
-void Poller::poll_descriptors(bool should_sleep) {
+bool Poller::poll_descriptors(bool should_sleep) {
   ready_events_.splice(ready_events_.end(), postponed_events_);
   std::array<epoll_event, max_events_per_call> events;  // NOLINT(*-member-init)
+  bool is_interrupted = false;
   while (true) {
     const int count = epoll_wait(epoll_descriptor_, events.data(), events.size(),
                                  std::exchange(should_sleep, false) ? -1 : 0);
     // After SIGSTOP and SIGCONT, input may have arrived that the timers must not overtake.
-    if (count < 0 && errno == EINTR) continue;
+    if (count < 0 && errno == EINTR) {
+      is_interrupted = true;
+      continue;
+    }
     for (const epoll_event& event : std::span(events).first(check_result(count, "epoll_wait"))) {
       if (event.data.ptr == &timer_descriptor_) {
         wake_up_time_ = MonotonicTime::max();
@@ -86,7 +90,7 @@ void Poller::poll_descriptors(bool should_sleep) {
         static_cast<DescriptorWatch*>(event.data.ptr)->record_events(event.events);
       }
     }
-    if (count < std::ssize(events)) return;
+    if (count < std::ssize(events)) return is_interrupted;
   }
 }
 

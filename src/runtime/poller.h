@@ -86,8 +86,9 @@ class Poller {
   // Whether an event is ready, or will be after the next poll.
   bool has_events() const { return !ready_events_.empty() || !postponed_events_.empty(); }
 
-  // With `should_sleep`, it first waits for an edge, wake_up() or the wake-up time.
-  void poll_descriptors(bool should_sleep);
+  // With `should_sleep`, it first waits for an edge, wake_up() or the wake-up time. Returns whether
+  // a signal, such as SIGSTOP, interrupted that wait.
+  bool poll_descriptors(bool should_sleep);
   // Ends the current sleep, or else the next one.
   void wake_up() const;
   // The maximum unless a wake-up is scheduled.

@@ -75,9 +75,11 @@ void SystemReactor::request_stop() {
 void SystemReactor::run_loop() {
   is_running_ = true;
   while (!is_stopping_) {
-    poll_events();
+    const bool is_interrupted = poll_events();
     const MonotonicTime start_time = read_monotonic_clock();
-    reactor_meter.start_iteration(start_time, timers_.get_first_deadline());
+    // A stopped process can have missed input during all of its sleep, even if no timer is late.
+    reactor_meter.start_iteration(start_time,
+                                  is_interrupted ? MonotonicTime{} : timers_.get_first_deadline());
     run_ready_events();
     run_posted_tasks();
     run_timers();
@@ -101,12 +103,13 @@ void SystemReactor::finish_extended_iteration() {
   std::this_thread::sleep_for(extended_iteration_end_ - now);
 }
 
-void SystemReactor::poll_events() {
+bool SystemReactor::poll_events() {
   if (!prepare_to_sleep()) return poller_.poll_descriptors(/*should_sleep=*/false);
   const ReactorStateScope idle(ReactorState::Idle);
-  poller_.poll_descriptors(/*should_sleep=*/true);
+  const bool is_interrupted = poller_.poll_descriptors(/*should_sleep=*/true);
   const std::lock_guard lock(post_mutex_);
   is_sleeping_ = false;
+  return is_interrupted;
 }
 
 bool SystemReactor::prepare_to_sleep() {

@@ -76,7 +76,8 @@ class SystemReactor final : public Reactor {
   };
 
   void finish_extended_iteration();
-  void poll_events();
+  // Returns whether the sleep was interrupted.
+  bool poll_events();
   bool prepare_to_sleep();
   // Returns false if no further callback may run.
   bool begin_callback();

@@ -13,12 +13,19 @@ class SocketWait {
   // The read was postponed for up to `max_delay` after the previous one.
   void record_read(const Stream& stream, size_t size_bytes, MonotonicTime now,
                    Duration max_delay = {}) {
-    const Duration delay = std::min(now - std::exchange(read_time_, now), max_delay);
+    const MonotonicTime previous_time = std::exchange(read_time_, now);
+    const Duration delay = std::min(now - previous_time, max_delay);
     size_bytes_ = size_bytes;
     last_byte_wait_ = first_byte_wait_ =
         std::max(reactor_meter.estimate_input_wait(now), delay / 2);
-    if (last_byte_wait_ < min_measured_wait || now < next_measurement_time_) [[likely]]
+    // The poll that ends a stall can precede it, and so miss the input that arrived during it.
+    if (now < next_measurement_time_ ||
+        (last_byte_wait_ < min_measured_wait &&
+         (now - previous_time < 2 * min_measured_wait ||
+          reactor_meter.measure_stalls(std::max(previous_time, now - max_missed_input_delay),
+                                       now) == 0ns))) [[likely]] {
       return;
+    }
     next_measurement_time_ = now + min_measurement_interval;
     last_byte_wait_ = stream.get_receive_idle_time();
     first_byte_wait_ = std::max(2 * first_byte_wait_, last_byte_wait_);
@@ -38,6 +45,7 @@ class SocketWait {
   // These keep the system call off the path of a reactor whose iterations are all long.
   static constexpr Duration min_measured_wait = 10ms;
   static constexpr Duration min_measurement_interval = 250ms;
+  static constexpr Duration max_missed_input_delay = 10ms;
 
   MonotonicTime read_time_;
   MonotonicTime next_measurement_time_;
