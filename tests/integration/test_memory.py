@@ -2,12 +2,13 @@
 
 import re
 import socket
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
-from harness import HOST, execute_pipeline, run_hivegraph, wait_until
+from harness import HOST, Cluster, execute_pipeline, run_hivegraph, wait_until
 
 MEMORY_MIB = 128
 MIN_BACKGROUND_RELEASE_MEMORY_MIB = 2048
@@ -102,3 +103,39 @@ def test_large_node_releases_freed_pages_in_the_background(start_cluster):
         "the reply buffers are released",
         timeout_seconds=15,
     )
+
+
+@pytest.mark.release_only
+@pytest.mark.parametrize(
+    "template",
+    [
+        "EDGE.REMOVE follow {0} {0}\r\nEDGE.GET follow {0} {0}\r\n",
+        "EDGE.REMOVE follow 1 {0}\r\nEDGE.PAGE follow OUT 1 LIMIT 1\r\n",
+    ],
+    ids=["waiting_reads", "overtaking_pages"],
+)
+def test_idle_connections_release_the_order_of_their_pipelines(
+    start_cluster: Callable[..., Cluster], template: str
+) -> None:
+    [node] = start_cluster(1, replica_count=1, thread_count=1, memory_mib=MEMORY_MIB).nodes
+    pipeline = "".join(map(template.format, range(500))).encode() + b"ECHO done\r\n"
+
+    def connect_and_send_pipeline() -> socket.socket:
+        connection = socket.create_connection((HOST, node.port), timeout=30)
+        connection.sendall(pipeline)
+        with connection.makefile("rb") as replies:
+            assert b"done\r\n" in replies
+        return connection
+
+    with ExitStack() as stack:
+        # Closed connections bring the log and the outcomes of writes to their steady size.
+        for _ in range(500):
+            connect_and_send_pipeline().close()
+        initial_mib = read_memory_mib(node, "VmRSS")
+        for _ in range(900):
+            stack.enter_context(connect_and_send_pipeline())
+        wait_until(
+            lambda: read_memory_mib(node, "VmRSS") < initial_mib + 10,
+            "900 idle connections take less than 10 MiB",
+            timeout_seconds=10,
+        )

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/prefetch.h"
+#include "base/sparse_table.h"
 
 namespace hivegraph::server {
 namespace {
@@ -74,6 +75,7 @@ void ConflictTable::release_claims(ClaimSet& owner, std::vector<ClaimSet*>& unbl
   std::ranges::for_each(std::span(owner.resources_).first(count), release_resource);
   if (std::exchange(owner.has_extra_resources_, false)) [[unlikely]] {
     std::ranges::for_each(extra_resources_.extract(&owner).mapped(), release_resource);
+    shrink_if_sparse(extra_resources_);
   }
   if (slots_.size() > min_slot_count && resource_count_ < slots_.size() / 16) {
     resize_slots(slots_.size() / 2);
@@ -122,7 +124,9 @@ void ConflictTable::grant_waiters(Slot& slot, std::vector<ClaimSet*>& unblocked)
     if (--queue.front().owner->waiting_count_ == 0) unblocked.push_back(queue.front().owner);
   }
   slot.has_waiters = !queue.empty();
-  if (queue.empty()) waiters_.erase(entry);
+  if (slot.has_waiters) return;
+  waiters_.erase(entry);
+  shrink_if_sparse(waiters_);
 }
 
 size_t ConflictTable::get_home_index(uint64_t resource) const {

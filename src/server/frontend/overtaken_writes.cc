@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/sparse_table.h"
+
 namespace hivegraph::server {
 
 void WriteRound::finish_write(size_t index, WriteResult result) {
@@ -48,12 +50,14 @@ std::optional<OvertakenWrites::Position> OvertakenWrites::take_read(const ClaimS
   if (reads_.empty()) return std::nullopt;
   auto entry = reads_.extract(&read);
   if (entry.empty()) return std::nullopt;
+  shrink_if_sparse(reads_);
   return std::move(entry.mapped());
 }
 
 void OvertakenWrites::finish_write(const ClaimSet& write, const WriteResult& result) {
   const auto entry = writes_.extract(&write);
   if (entry.empty()) return;
+  shrink_if_sparse(writes_);
   for (const auto& [round, index] : entry.mapped()) round->finish_write(index, result);
 }
 

@@ -51,7 +51,7 @@ class WriteRound {
   std::multimap<size_t, Callback<>> waiters_;
 };
 
-// The requests of one reactor that take part in a WriteRound. Not thread-safe.
+// The requests of one connection that take part in a WriteRound. Not thread-safe.
 class OvertakenWrites {
  public:
   // A write has the index `earlier_write_count` in its round.
@@ -75,7 +75,7 @@ class OvertakenWrites {
   // For any request that releases its claims.
   void remove_request(const ClaimSet& request) {
     if (!writes_.empty()) finish_write(request, std::nullopt);
-    if (!reads_.empty()) reads_.erase(&request);
+    if (!reads_.empty()) take_read(request);
   }
 
  private:
