@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration check_interval = 2s;
 constexpr Duration describe_timeout = 2s;
+constexpr Duration describe_retry_interval = 100ms;
+constexpr Duration reconnect_timeout = 2s;
 
 bool can_change_range(Replica* replica) {
   return replica != nullptr && !replica->is_damaged() && has_logged_range_change(*replica);
@@ -93,7 +95,14 @@ void ReplicaCollector::unblock_snapshot(Replica& replica, const ShardDescriptor&
 }
 
 Task<> ReplicaCollector::destroy_if_obsolete(ReplicaName name, ShardDescriptor descriptor) {
-  const std::optional<ShardDescriptor> current = co_await read_descriptor(descriptor.range.start);
+  std::optional<ShardDescriptor> current = co_await read_descriptor(descriptor.range.start);
+  // After a partition, a snapshot can arrive before the link to this shard's leader is up. Giving
+  // way without that leader's answer would save the replica as a superseded history.
+  const MonotonicTime deadline = reactor_.get_time() + reconnect_timeout;
+  while (!current && blocked_shards_.contains(name.shard) && reactor_.get_time() < deadline) {
+    co_await sleep_for(reactor_, describe_retry_interval);
+    current = co_await read_descriptor(descriptor.range.start);
+  }
   const auto find_unchanged_replica = [&] {
     Replica* replica = replicas_.find_replica(name.shard);
     const bool is_unchanged = replica && replica->get_name().replica == name.replica &&

@@ -54,5 +54,37 @@ TEST_F(RemovedWhileDownTest, ReplicaIsSavedIfTheLeaderReportsNoHistory) {
   EXPECT_GT(superseded_payloads_.size(), 0U);
 }
 
+// The parameter is the end of the partition, relative to the periodic checks.
+class MissedSplitTest : public NodeStoreTest, public testing::WithParamInterface<int> {
+ protected:
+  void set_link_blocked(size_t index, bool is_blocked) {
+    simulation_.get_network().set_link_blocked(get_host(2), get_host(index), is_blocked);
+    simulation_.get_network().set_link_blocked(get_host(index), get_host(2), is_blocked);
+  }
+};
+
+TEST_P(MissedSplitTest, ReplicaIsNotSavedIfASnapshotPrecedesTheLinkToItsLeader) {
+  start_cluster();
+  put_rows(30);
+  for (const size_t index : {0, 1, 3, 4}) set_link_blocked(index, true);
+  expect_admin_success({.operation = AdminOperation::Split, .split_key = "km"});
+  expect_admin_success({.operation = AdminOperation::ChangeReplicas,
+                        .nodes = {get_node_id(1), get_node_id(2), get_node_id(3)}},
+                       "km");
+  expect_admin_success({.operation = AdminOperation::TransferLeader, .nodes = {get_node_id(3)}},
+                       "km");
+  put_rows(30);
+  simulation_.run_for(5s + GetParam() * 1ms);
+  set_link_blocked(3, false);
+  simulation_.run_for(1s);
+  simulation_.get_network().heal_partitions();
+  simulation_.run_for(10s);
+  expect_admin_success({.operation = AdminOperation::CompareReplicas});
+  expect_admin_success({.operation = AdminOperation::CompareReplicas}, "km");
+  EXPECT_EQ(superseded_payloads_.size(), 0U);
+}
+
+INSTANTIATE_TEST_SUITE_P(Milliseconds, MissedSplitTest, testing::Range(0, 2000, 250));
+
 }  // namespace
 }  // namespace hivegraph::kv
