@@ -173,6 +173,7 @@ Task<> erase_data(SimulatedCluster& cluster, Workload& workload,
 
 Task<> recover_from_lost_majority(SimulatedCluster& cluster, Workload& workload,
                                   bool removes_edges_first) {
+  co_await workload.get_changes().add_partition_consumers();
   const kv::ShardDescriptor shard = co_await draw_shard(cluster);
   std::vector<SimulatedNode*> lost_nodes(cluster.get_scenario().replication_factor);
   for (size_t index = 0; index < lost_nodes.size(); ++index) {

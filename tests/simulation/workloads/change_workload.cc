@@ -106,6 +106,13 @@ Task<> ChangeWorkload::add_initial_consumers() {
   for (Consumer& consumer : consumers_) consumer.starts_empty = true;
 }
 
+Task<> ChangeWorkload::add_partition_consumers() {
+  if (!is_started_) co_return;
+  const graph::CursorRequest request{graph::edge_partition_count, CursorStart::Now, 0, false};
+  const absl::Status status = co_await add_consumers(request, consumers_);
+  HIVEGRAPH_CHECK(status.ok(), "a healthy cluster returns no cursors: {}", status.ToString());
+}
+
 Task<> ChangeWorkload::run_operation() {
   if (cluster_.draw_boolean(0.01)) co_return co_await change_retention();
   if (cluster_.draw_boolean(0.02) && consumers_.size() < max_consumer_count) {

@@ -26,6 +26,8 @@ class ChangeWorkload {
   Task<> run_operation();
   // Requires a healthy cluster whose writes have returned.
   Task<> check_stream();
+  // Adds a cursor for each partition, because only such a narrow one can outlast a recovery.
+  Task<> add_partition_consumers();
   // Call it once the histories have been cleared and every tracked edge and key is absent.
   Task<> restart_after_recovery(std::vector<kv::ShardDescriptor> recovered_shards,
                                 Duration recovery_time);
