@@ -140,3 +140,8 @@ waits behind a write, and a write mostly for its two syncs. The slowest node is 
 - Tracing costs 4 to 6% of cached saturation (`request-tracing.md`), spread over many functions.
 - The adapter reads a write's list once to observe and again to store, and converts each page twice. It goes with the cache.
 - With pooled clients, 55% of the samples are the reactors' kernel time.
+
+## Release builds
+
+At `--size 0.125`, `786c0d4` saturated at 27.0, 22.5 and 27.0 thousand operations/s per core, against 30.0, 26.6 and 26.2 for `36f6e7a`.
+At three times that load it served 27.3, 26.6 and 28.3, against 31.4, 31.7 and 31.3. So the lower goodput did not come only from moved leaders.
