@@ -172,7 +172,7 @@ Commit 3f01a68 was later reverted; see [fault-testing.md](fault-testing.md#four-
 
 The method above was repeated for 9654063, but only release 0.1 had the compiler profile.
 [The manual](../docs/performance-network.md) lists every cached run, and
-[the runs beyond memory](../docs/performance-deployment.md#faults-scans-and-shard-count). Shard changes and
+[the runs beyond memory](rocksdb-figures.md#faults-scans-and-shard-count). Shard changes and
 the erased disk now meet their targets, and nodes of 128 MiB load 230,000 to 257,000 edges/s, against 81,000
 to 84,000 for 0.1. With 128 MiB and `--rate 600000` they complete less: 265,000 to 287,000 operations/s,
 against 304,000 to 380,000.
