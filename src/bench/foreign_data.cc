@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "base/containers.h"
 #include "bench/model/graph_model.h"
 #include "bulk/key_scanner.h"
 #include "bulk/scanner.h"
@@ -26,10 +27,11 @@ uint64_t get_index_interval(uint64_t vertex) {
 }
 
 // Vertices are enumerated by hash, so the first ones are a uniform sample. The types take turns.
-EdgeTypesBySource sample_sources(client::Client& client) {
+EdgeTypesBySource sample_sources(client::Client& client,
+                                 const std::vector<std::string>& ignored_types) {
   std::deque<std::pair<std::string, uint64_t>> cursors;
   for (std::string& edge_type : client::get_edge_types(client)) {
-    cursors.emplace_back(std::move(edge_type), 0);
+    if (!contains(ignored_types, edge_type)) cursors.emplace_back(std::move(edge_type), 0);
   }
   EdgeTypesBySource sources;
   for (size_t list_count = 0; !cursors.empty(); cursors.pop_front()) {
@@ -45,13 +47,14 @@ EdgeTypesBySource sample_sources(client::Client& client) {
 
 }  // namespace
 
-std::optional<std::string> find_foreign_data(client::Client& client) {
+std::optional<std::string> find_foreign_data(client::Client& client,
+                                             const std::vector<std::string>& ignored_types) {
   if (bulk::find_first_key(client, "", "bench:") || bulk::find_first_key(client, "bench;", "")) {
     return "keys that do not start with 'bench:'";
   }
   std::set<uint64_t> generated_intervals;
   std::optional<std::string> description;
-  for (const auto& [source, edge_type] : sample_sources(client)) {
+  for (const auto& [source, edge_type] : sample_sources(client, ignored_types)) {
     const uint64_t interval = get_index_interval(source);
     if (generated_intervals.contains(interval)) continue;
     const client::Page page =

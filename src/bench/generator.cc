@@ -38,6 +38,7 @@ class BatchQueue {
   }
 
   uint64_t get_edge_count() const { return edge_count_; }
+  size_t get_batch_count() const { return batches_.size(); }
   void discard_batches() { next_index_ = batches_.size(); }
 
   bool take_batch(std::vector<Edge>& edges) { return read_batch(next_index_++, edges); }
@@ -65,23 +66,56 @@ class BatchQueue {
   std::atomic<size_t> next_index_ = 0;
 };
 
-struct FormattedBatch {
-  size_t edge_count = 0;  // Zero past the last batch.
-  fmt::memory_buffer text;
-};
-
-FormattedBatch format_batch(const BatchQueue& queue, size_t index, bool has_properties) {
-  std::vector<Edge> edges;
-  queue.read_batch(index, edges);
-  FormattedBatch batch;
-  batch.edge_count = edges.size();
-  for (const Edge& edge : edges) {
-    fmt::format_to(fmt::appender(batch.text), FMT_COMPILE("{},{},{}"), edge.source, edge.target,
-                   edge.time_ms);
-    if (has_properties) batch.text.append(',' + create_properties(edge));
-    batch.text.push_back('\n');
+// Calls `convert` for each batch on up to `thread_count` threads, and passes the results to
+// `consume` in order.
+template <typename Convert, typename Consume>
+absl::Status convert_batches(const BatchQueue& queue, size_t thread_count,
+                             ProgressReporter& progress, Convert convert, Consume consume) {
+  const auto convert_batch = [&](size_t index) {
+    std::vector<Edge> edges;
+    queue.read_batch(index, edges);
+    progress.add_count(edges.size());
+    return convert(edges);
+  };
+  std::deque<std::future<decltype(convert_batch(0))>> results;
+  for (size_t index = 0;; results.pop_front()) {
+    while (results.size() < thread_count && index < queue.get_batch_count()) {
+      results.push_back(std::async(std::launch::async, convert_batch, index++));
+    }
+    if (results.empty()) return absl::OkStatus();
+    RETURN_IF_ERROR(consume(results.front().get()));
   }
-  return batch;
+}
+
+fmt::memory_buffer format_edges(const std::vector<Edge>& edges, bool has_properties) {
+  fmt::memory_buffer text;
+  for (const Edge& edge : edges) {
+    fmt::format_to(fmt::appender(text), FMT_COMPILE("{},{},{}"), edge.source, edge.target,
+                   edge.time_ms);
+    if (has_properties) text.append(',' + create_properties(edge));
+    text.push_back('\n');
+  }
+  return text;
+}
+
+ByteBuffer encode_edges(const std::vector<Edge>& edges, bool has_properties) {
+  ByteBuffer records;
+  records.reserve(edges.size() * bulk::get_encoded_size({}));
+  for (const Edge& edge : edges) {
+    bulk::append_edge_record(
+        {{edge.source, edge.target, edge.time_ms}, has_properties ? create_properties(edge) : ""},
+        records);
+  }
+  return records;
+}
+
+// Clients with other graph options must not share a run, because their edges could overlap.
+std::string create_run_name(const GraphModel& model) {
+  uint64_t hash = model.get_options().has_properties ? 1 : 0;
+  for (const EdgeSet& edge_set : model.get_edge_sets()) {
+    hash = hash_integer(edge_set.get_edge(0).source, hash_integer(edge_set.get_edge_count(), hash));
+  }
+  return fmt::format("generate {:016x}", hash_integer(model.get_options().seed, hash));
 }
 
 }  // namespace
@@ -112,6 +146,47 @@ GenerateSummary load_edges(std::span<const EdgeSet> edge_sets, ClientIdentity cl
   return {progress.get_count(), progress.get_elapsed_seconds()};
 }
 
+absl::StatusOr<GenerateSummary> load_edges_in_bulk(const GraphModel& model, ClientIdentity client,
+                                                   const bulk::BulkResources& resources,
+                                                   bulk::ClientPool& pool) {
+  const auto start_time = std::chrono::steady_clock::now();
+  const bool has_properties = model.get_options().has_properties;
+  const std::vector<std::string> type_names = get_type_names();
+  GenerateSummary summary;
+  const auto read_records = [&](size_t type_index, bulk::RecordConsumer consume) {
+    const BatchQueue queue(model.get_edge_sets(), client, type_names[type_index]);
+    summary.edge_count += queue.get_edge_count();
+    ProgressReporter progress("generate " + type_names[type_index], "edges",
+                              queue.get_edge_count());
+    return convert_batches(
+        queue, 2 * resources.get_thread_count(), progress,
+        [&](const std::vector<Edge>& edges) { return encode_edges(edges, has_properties); },
+        [&](const ByteBuffer& records) {
+          for (ByteReader reader(records.view()); !reader.empty();) {
+            consume(bulk::read_edge_record(reader));
+          }
+          return absl::OkStatus();
+        });
+  };
+  const bulk::BulkOptions options{.run_name = create_run_name(model),
+                                  .partition = {client.index, client.count},
+                                  .input = bulk::BulkInput::Disjoint,
+                                  .resources = resources};
+  ASSIGN_OR_RETURN(const bulk::BulkSummary bulk_summary,
+                   bulk::load_in_bulk(pool, type_names, options, read_records));
+  summary.awaits_other_clients = !bulk_summary.is_complete;
+  summary.seconds =
+      std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count();
+  return summary;
+}
+
+std::vector<std::string> get_type_names() {
+  std::vector<std::string> names;
+  names.reserve(edge_types.size());
+  for (const EdgeType type : edge_types) names.emplace_back(get_type_name(type));
+  return names;
+}
+
 absl::StatusOr<GenerateSummary> write_edge_list(const GraphModel& model, ClientIdentity client,
                                                 std::string_view type, const std::string& path) {
   const bool has_properties = model.get_options().has_properties;
@@ -120,17 +195,10 @@ absl::StatusOr<GenerateSummary> write_edge_list(const GraphModel& model, ClientI
       file->write(has_properties ? "source,target,time,text\n" : "source,target,time\n"));
   BatchQueue queue(model.get_edge_sets(), client, type);
   ProgressReporter progress("generate", "edges", queue.get_edge_count());
-  std::deque<std::future<FormattedBatch>> batches;
-  for (size_t index = 0;; batches.pop_front()) {
-    while (batches.size() < formatting_thread_count) {
-      batches.push_back(
-          std::async(std::launch::async, format_batch, std::cref(queue), index++, has_properties));
-    }
-    const FormattedBatch batch = batches.front().get();
-    if (batch.edge_count == 0) break;
-    RETURN_IF_ERROR(file->write({batch.text.data(), batch.text.size()}));
-    progress.add_count(batch.edge_count);
-  }
+  RETURN_IF_ERROR(convert_batches(
+      queue, formatting_thread_count, progress,
+      [&](const std::vector<Edge>& edges) { return format_edges(edges, has_properties); },
+      [&](const fmt::memory_buffer& text) { return file->write({text.data(), text.size()}); }));
   RETURN_IF_ERROR(file->commit());
   return GenerateSummary{progress.get_count(), progress.get_elapsed_seconds()};
 }

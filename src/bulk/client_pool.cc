@@ -102,8 +102,7 @@ ClientPool::ClientPool(client::ClientOptions options, size_t connection_count)
   control_client_ =
       clone_client(control_client_, {{control_client_.get_address()}, addresses, given_addresses});
   if (connection_count == 0) {
-    const size_t reactor_count = std::stoul(get_info_field(control_client_, "reactor_count"));
-    connection_count = std::clamp(node_count_ * reactor_count * connections_per_reactor, size_t{1},
+    connection_count = std::clamp(count_reactors() * connections_per_reactor, size_t{1},
                                   max_default_connection_count);
   }
   while (clients_.size() < connection_count) {
@@ -131,6 +130,10 @@ uint64_t ClientPool::get_retry_count() const {
   uint64_t retry_count = 0;
   for (const client::Client& client : clients_) retry_count += client.get_retry_count();
   return retry_count;
+}
+
+size_t ClientPool::count_reactors() {
+  return node_count_ * std::stoul(get_info_field(control_client_, "reactor_count"));
 }
 
 uint64_t ClientPool::estimate_cluster_memory_bytes() {

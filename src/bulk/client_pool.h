@@ -34,6 +34,9 @@ class ClientPool {
   bool is_cancelled() const { return is_cancelled_; }
 
   uint64_t get_retry_count() const;
+  size_t get_node_count() const { return node_count_; }
+  // Assumes that all nodes have the same number.
+  size_t count_reactors();
   // Assumes that all nodes have the same limit.
   uint64_t estimate_cluster_memory_bytes();
 

@@ -14,14 +14,6 @@
 
 namespace hivegraph::bulk {
 
-// What becomes of an edge that has several records. The first time always wins.
-enum class RepeatedEdges : uint8_t {
-  // The last non-empty properties win, as with sequential EDGE.ADD commands.
-  Merge,
-  // A record with another time is another version of the edge, so its properties are ignored.
-  KeepFirstVersion,
-};
-
 struct LoadOptions {
   RepeatedEdges repeated_edges = RepeatedEdges::Merge;
   bool allows_future_times = false;  // Of more than a day ahead.

@@ -23,6 +23,14 @@ struct EdgeRecord {
   std::string_view properties;
 };
 
+// What becomes of an edge that has several records. The first time always wins.
+enum class RepeatedEdges : uint8_t {
+  // The last non-empty properties win, as with sequential EDGE.ADD commands.
+  Merge,
+  // A record with another time is another version of the edge, so its properties are ignored.
+  KeepFirstVersion,
+};
+
 // The encoding of an edge in the loader's queues and in backup files.
 inline void append_edge_record(const EdgeRecord& record, ByteBuffer& buffer) {
   buffer.append_value(record.edge);

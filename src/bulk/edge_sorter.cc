@@ -1,6 +1,6 @@
 #include "bulk/edge_sorter.h"
 
-#include <algorithm>
+#include <boost/sort/pdqsort/pdqsort.hpp>
 #include <queue>
 
 #include "base/mix_bits.h"
@@ -18,13 +18,18 @@ void EdgeSorter::add_record(const EdgeRecord& record) {
 }
 
 void EdgeSorter::drain_buffer(absl::FunctionRef<bool(const EdgeRecord&)> visit) {
-  std::ranges::sort(keys_);
+  boost::sort::pdqsort_branchless(keys_.begin(), keys_.end());
   for (const SortKey& key : keys_) {
     ByteReader reader(records_.view().substr(key.position));
     if (!visit(read_edge_record(reader))) break;
   }
   keys_.clear();
   records_.clear();
+}
+
+void EdgeSorter::release_memory() {
+  records_ = {};
+  keys_ = std::vector<SortKey>();
 }
 
 void EdgeSorter::write_run() {

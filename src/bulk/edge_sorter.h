@@ -20,6 +20,8 @@ class EdgeSorter {
   void add_record(const EdgeRecord& record);
   // Visits the records until `visit` returns false, and leaves the sorter empty.
   void drain_records(absl::FunctionRef<bool(const EdgeRecord&)> visit);
+  // Frees the buffers of an empty sorter.
+  void release_memory();
 
  private:
   struct SortKey {
@@ -27,7 +29,14 @@ class EdgeSorter {
     uint64_t target;
     size_t position;  // An offset in `records_`, or the index of a run.
 
-    auto operator<=>(const SortKey&) const = default;
+    // Has no branch, because the result is unpredictable.
+    bool operator<(const SortKey& other) const {
+      return static_cast<bool>(static_cast<int>(get_edge_key() < other.get_edge_key()) |
+                               (static_cast<int>(get_edge_key() == other.get_edge_key()) &
+                                static_cast<int>(position < other.position)));
+    }
+    bool operator>(const SortKey& other) const { return other < *this; }
+    __uint128_t get_edge_key() const { return (__uint128_t{source_hash} << 64) | target; }
   };
 
   static SortKey make_sort_key(const EdgeRecord& record, size_t position);

@@ -25,7 +25,7 @@ std::string format_rows(const ScanBatch& batch) {
 }
 
 absl::StatusOr<uint64_t> write_edges(ClientPool& pool, const std::string& edge_type,
-                                     OutputFile& file) {
+                                     Partition partition, OutputFile& file) {
   RETURN_IF_ERROR(file.write("source,target,time,properties\n"));
   ProgressReporter progress("export", "edges");
   std::mutex file_mutex;
@@ -35,20 +35,23 @@ absl::StatusOr<uint64_t> write_edges(ClientPool& pool, const std::string& edge_t
     const std::lock_guard lock(file_mutex);
     return file.write(rows);
   };
-  RETURN_IF_ERROR(scan_all_lists(
-      pool, {.edge_type = edge_type, .with_properties = true, .skips_repeated_edges = true},
-      write_batch));
+  RETURN_IF_ERROR(scan_all_lists(pool,
+                                 {.edge_type = edge_type,
+                                  .with_properties = true,
+                                  .skips_repeated_edges = true,
+                                  .partition = partition},
+                                 write_batch));
   return progress.get_count();
 }
 
 }  // namespace
 
 absl::StatusOr<uint64_t> export_edges(ClientPool& pool, const std::string& edge_type,
-                                      OutputFile& file) {
+                                      Partition partition, OutputFile& file) {
   RETURN_IF_ERROR(check_edge_type_exists(pool.get_control_client(), edge_type));
   ScanValidator validator(pool, {edge_type});
   RETURN_IF_ERROR(validator.validate_start());
-  ASSIGN_OR_RETURN(const uint64_t edge_count, write_edges(pool, edge_type, file));
+  ASSIGN_OR_RETURN(const uint64_t edge_count, write_edges(pool, edge_type, partition, file));
   RETURN_IF_ERROR(validator.validate_end());
   RETURN_IF_ERROR(file.commit());
   return edge_count;

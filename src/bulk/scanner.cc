@@ -266,14 +266,15 @@ ListPage read_list_page(client::Client& client, client::Direction direction,
 
 absl::Status visit_partitions(
     ClientPool& pool,
-    const std::function<absl::Status(client::Client&, size_t worker_index, Partition)>& visit) {
+    const std::function<absl::Status(client::Client&, size_t worker_index, Partition)>& visit,
+    Partition whole) {
   const size_t partition_count = partitions_per_worker * pool.size();
   std::atomic<size_t> started_count = 0;
   return pool.run_workers([&](client::Client& client, size_t worker_index) {
     for (size_t order = 0; (order = started_count++) < partition_count;) {
       // Concurrent scans span the whole key space, and so all shards.
       const size_t index = order % pool.size() * partitions_per_worker + order / pool.size();
-      RETURN_IF_ERROR(visit(client, worker_index, {index, partition_count}));
+      RETURN_IF_ERROR(visit(client, worker_index, whole.subdivide({index, partition_count})));
     }
     return absl::OkStatus();
   });
@@ -306,7 +307,7 @@ absl::Status scan_all_lists(ClientPool& pool, const ScanRequest& request,
     } while (cursor != 0);
     return absl::OkStatus();
   };
-  RETURN_IF_ERROR(visit_partitions(pool, scan_partition));
+  RETURN_IF_ERROR(visit_partitions(pool, scan_partition, request.partition));
   return pool.run_workers([&](client::Client& client, size_t worker_index) {
     return ListScanner(client, worker_index, request, ranges)
         .scan_pending_lists(visit_unless_cancelled);

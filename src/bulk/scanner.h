@@ -9,6 +9,7 @@
 
 #include "bulk/client_pool.h"
 #include "bulk/edge_record.h"
+#include "bulk/partition.h"
 #include "hivegraph/graph.h"
 
 namespace hivegraph::bulk {
@@ -24,6 +25,7 @@ struct ScanRequest {
   bool with_all_links = false;  // See client::PageOptions.
   // If present, scan_all_lists() needs no enumeration.
   std::optional<std::span<const uint64_t>> vertices;
+  Partition partition;  // The lists that scan_all_lists() enumerates.
 };
 
 struct ScannedPage {
@@ -51,16 +53,11 @@ struct ScanBatch {
 // An error ends the scan.
 using BatchVisitor = std::function<absl::Status(ScanBatch& batch)>;
 
-// One of `count` equal intervals of the vertices' hashes.
-struct Partition {
-  size_t index = 0;
-  size_t count = 1;
-};
-
-// Calls `visit` from all workers of `pool` for partitions that cover all vertices.
+// Calls `visit` from all workers of `pool` for partitions that together cover `whole`.
 absl::Status visit_partitions(
     ClientPool& pool,
-    const std::function<absl::Status(client::Client&, size_t worker_index, Partition)>& visit);
+    const std::function<absl::Status(client::Client&, size_t worker_index, Partition)>& visit,
+    Partition whole = {});
 
 struct VertexPage {
   std::vector<uint64_t> vertices;

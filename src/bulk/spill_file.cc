@@ -49,16 +49,31 @@ SpillFile::~SpillFile() {
   if (descriptor_ >= 0) close(descriptor_);
 }
 
-SpillFile::Chunk SpillFile::write_chunk(std::string_view bytes) {
+bool SpillFile::reserve_memory(size_t size_bytes) {
+  const std::lock_guard lock(mutex_);
+  if (size_bytes > free_memory_bytes_) return false;
+  free_memory_bytes_ -= size_bytes;
+  return true;
+}
+
+uint64_t SpillFile::allocate_offset() {
+  const std::lock_guard lock(mutex_);
   if (descriptor_ < 0) descriptor_ = create_unnamed_file();
   if (descriptor_ < 0) throw_error("create");
-  Chunk chunk{end_offset_, bytes.size()};
-  if (!free_offsets_.empty()) {
-    chunk.offset = free_offsets_.back();
-    free_offsets_.pop_back();
-  } else {
-    end_offset_ += chunk_capacity_bytes;
+  if (free_offsets_.empty()) return std::exchange(end_offset_, end_offset_ + chunk_capacity_bytes);
+  const uint64_t offset = free_offsets_.back();
+  free_offsets_.pop_back();
+  return offset;
+}
+
+SpillFile::Chunk SpillFile::write_chunk(std::string_view bytes) {
+  Chunk chunk{.size_bytes = bytes.size()};
+  if (reserve_memory(bytes.size())) {
+    chunk.bytes = std::make_unique_for_overwrite<char[]>(bytes.size());
+    store_bytes(chunk.bytes.get(), bytes);
+    return chunk;
   }
+  chunk.offset = allocate_offset();
   for (auto offset = static_cast<off_t>(chunk.offset); !bytes.empty();) {
     const ssize_t size_bytes = pwrite(descriptor_, bytes.data(), bytes.size(), offset);
     if (size_bytes < 0) throw_error("write");
@@ -69,12 +84,19 @@ SpillFile::Chunk SpillFile::write_chunk(std::string_view bytes) {
 }
 
 void SpillFile::take_chunk(Chunk chunk, ByteBuffer& output) {
+  if (chunk.bytes) {
+    output.append({chunk.bytes.get(), chunk.size_bytes});
+    const std::lock_guard lock(mutex_);
+    free_memory_bytes_ += chunk.size_bytes;
+    return;
+  }
   errno = EIO;  // A short read sets none.
   if (std::cmp_not_equal(pread(descriptor_, output.extend(chunk.size_bytes), chunk.size_bytes,
                                static_cast<off_t>(chunk.offset)),
                          chunk.size_bytes)) {
     throw_error("read");
   }
+  const std::lock_guard lock(mutex_);
   free_offsets_.push_back(chunk.offset);
   if (free_offsets_.size() * chunk_capacity_bytes < end_offset_) return;
   // The next part of the input can need the space in the file of another worker.
@@ -98,7 +120,7 @@ void SpillQueue::push_record(const EdgeRecord& record) {
 std::string_view SpillQueue::peek_bytes(size_t size_bytes) {
   while (buffer_.size() - *read_offset_ < size_bytes && !chunks_.empty()) {
     erase_prefix(buffer_, std::exchange(*read_offset_, 0));
-    file_->take_chunk(chunks_.front(), buffer_);
+    file_->take_chunk(std::move(chunks_.front()), buffer_);
     chunks_.pop_front();
   }
   return buffer_.view().substr(*read_offset_);

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <deque>
+#include <memory>
+#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
@@ -18,18 +20,20 @@ uint64_t read_spill_capacity_bytes();
 int create_unnamed_file();
 
 // A private temporary file without a name, created by the first write. It reuses the space of the
-// chunks that have been read, and frees it once all have been. Throws std::system_error. Not
-// thread-safe.
+// chunks that have been read, and frees it once all have been. Throws std::system_error.
+// Thread-safe.
 class SpillFile {
  public:
   static constexpr size_t chunk_capacity_bytes = 32 * 1024;
 
   struct Chunk {
-    uint64_t offset;
-    size_t size_bytes;
+    uint64_t offset = 0;
+    size_t size_bytes = 0;
+    std::unique_ptr<char[]> bytes;  // Null if the chunk is in the file.
   };
 
-  SpillFile() = default;
+  // Up to `memory_bytes` of chunks stay in memory.
+  explicit SpillFile(uint64_t memory_bytes = 0) : free_memory_bytes_(memory_bytes) {}
   SpillFile(const SpillFile&) = delete;
   ~SpillFile();
 
@@ -39,6 +43,11 @@ class SpillFile {
   void take_chunk(Chunk chunk, ByteBuffer& output);
 
  private:
+  bool reserve_memory(size_t size_bytes);
+  uint64_t allocate_offset();
+
+  std::mutex mutex_;  // Not held while a chunk is copied.
+  uint64_t free_memory_bytes_;
   int descriptor_ = -1;
   uint64_t end_offset_ = 0;
   std::vector<uint64_t> free_offsets_;

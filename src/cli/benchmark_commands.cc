@@ -28,6 +28,8 @@ struct GenerateOptions {
   std::string path;
   std::string edge_type{bench::workload_edge_type};
   bool loads_store = false;
+  bool is_bulk = false;
+  bulk::BulkResources bulk_resources;
   bool allows_foreign_data = false;
   std::optional<size_t> connection_count;
   bool json = false;
@@ -90,15 +92,43 @@ void add_foreign_data_flag(CLI::App& command, bool& allows_foreign_data) {
 }
 
 absl::Status check_no_foreign_data(const bench::Store& store,
-                                   const client::ClientOptions& connection) {
+                                   const client::ClientOptions& connection,
+                                   const std::vector<std::string>& ignored_types = {}) {
   if (!store.supports_raw_commands()) return absl::OkStatus();
   client::Client client(bulk::extend_retry_timeout(connection));
-  const std::optional<std::string> description = bench::find_foreign_data(client);
+  const std::optional<std::string> description = bench::find_foreign_data(client, ignored_types);
   if (!description) return absl::OkStatus();
   return absl::FailedPreconditionError(
       fmt::format("the cluster holds data that is not generated: {}; use an empty cluster, or pass "
                   "--allow-foreign-data to write benchmark data beside it",
                   *description));
+}
+
+absl::StatusOr<bench::GenerateSummary> load_graph(const bench::GraphModel& model,
+                                                  const GenerateOptions& options,
+                                                  bench::Store& store) {
+  if (options.is_bulk && !store.supports_raw_commands()) {
+    return absl::InvalidArgumentError("--bulk needs a Hivegraph cluster");
+  }
+  if (options.graph.has_properties && !options.is_bulk) {
+    return absl::InvalidArgumentError("--load with --properties needs --bulk");
+  }
+  if (!options.allows_foreign_data) {
+    // A bulk load checks itself that its types are empty, and they cannot be read while it runs.
+    RETURN_IF_ERROR(check_no_foreign_data(
+        store, options.connection,
+        options.is_bulk ? bench::get_type_names() : std::vector<std::string>()));
+  }
+  if (options.is_bulk) {
+    bulk::BulkResources resources = options.bulk_resources;
+    resources.connection_count = options.connection_count.value_or(0);
+    bulk::ClientPool pool(options.connection, /*connection_count=*/1);
+    return bench::load_edges_in_bulk(model, options.client, resources, pool);
+  }
+  const size_t default_count = std::clamp<size_t>(
+      load_connections_per_address * options.connection.addresses.size(), 16, 128);
+  return bench::load_edges(model.get_edge_sets(), options.client, store,
+                           options.connection_count.value_or(default_count), /*sorts_edges=*/true);
 }
 
 absl::Status run_generate(const GenerateOptions& options, const StoreFactory& open_store) {
@@ -109,15 +139,7 @@ absl::Status run_generate(const GenerateOptions& options, const StoreFactory& op
   const bench::GraphModel model(options.graph);
   bench::GenerateSummary summary;
   if (options.loads_store) {
-    const size_t default_count = std::clamp<size_t>(
-        load_connections_per_address * options.connection.addresses.size(), 16, 128);
-    const auto store = open_store(options.connection, {});
-    if (!options.allows_foreign_data) {
-      RETURN_IF_ERROR(check_no_foreign_data(*store, options.connection));
-    }
-    summary =
-        bench::load_edges(model.get_edge_sets(), options.client, *store,
-                          options.connection_count.value_or(default_count), /*sorts_edges=*/true);
+    ASSIGN_OR_RETURN(summary, load_graph(model, options, *open_store(options.connection, {})));
   } else {
     ASSIGN_OR_RETURN(
         summary, bench::write_edge_list(model, options.client, options.edge_type, options.path));
@@ -134,6 +156,9 @@ absl::Status run_generate(const GenerateOptions& options, const StoreFactory& op
   }
   fmt::print(output, "Generated {} edges in {:.1f} s ({:.0f}/s). Hub: {}\n", summary.edge_count,
              summary.seconds, summary.edge_count / summary.seconds, hub);
+  if (summary.awaits_other_clients) {
+    fmt::print(output, "The edge types open when the other clients have finished.\n");
+  }
   if (options.graph.following_count > 0) fmt::print(output, "Following account: {}\n", follower);
   return absl::OkStatus();
 }
@@ -184,7 +209,10 @@ void add_generate_command(CLI::App& app, const StoreFactory& open_store) {
   command.add_flag("--json", options->json, "Print the result as JSON");
   add_foreign_data_flag(command, options->allows_foreign_data);
   add_graph_options(command, options->graph, options->client);
-  load->excludes("--properties");
+  auto* bulk =
+      command.add_flag("--bulk", options->is_bulk, "Load empty types as import --bulk does")
+          ->needs(load);
+  add_bulk_memory_option(command, options->bulk_resources)->needs(bulk);
   add_connection_options(command, options->connection);
 }
 

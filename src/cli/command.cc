@@ -1,12 +1,16 @@
 #include "cli/command.h"
 
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <regex>
 #include <stdexcept>
 #include <utility>
 
 #include "base/secret_file.h"
+#include "bulk/loading/bulk_loader.h"
+#include "server/host.h"
 
 namespace hivegraph::cli {
 namespace {
@@ -48,6 +52,39 @@ CLI::App& add_command(CLI::App& parent, const std::string& name, const std::stri
   CLI::App& command = *parent.add_subcommand(name, description);
   command.callback([run = std::move(run)] { throw_if_error(run()); });
   return command;
+}
+
+CLI::Option* add_partition_option(CLI::App& command, bulk::Partition& partition) {
+  const auto parse_partition = [&partition](const std::string& text) {
+    constexpr size_t max_count = 4096;
+    const size_t slash = text.find('/');
+    if (slash != std::string::npos && absl::SimpleAtoi(text.substr(0, slash), &partition.index) &&
+        absl::SimpleAtoi(text.substr(slash + 1), &partition.count) &&
+        partition.index < partition.count && partition.count <= max_count) {
+      return;
+    }
+    throw CLI::ValidationError(
+        "--partition",
+        fmt::format("must be I/N with I in [0, N) and N at most {}, got '{}'", max_count, text));
+  };
+  return command
+      .add_option_function<std::string>(
+          "--partition", parse_partition,
+          "One of N processes that together do the whole job; I counts from 0")
+      ->type_name("I/N");
+}
+
+CLI::Option* add_bulk_memory_option(CLI::App& command, bulk::BulkResources& resources) {
+  resources.cpu_count = server::get_usable_cpu_count();
+  resources.memory_bytes =
+      std::max<uint64_t>(server::get_usable_memory_bytes() / 4, bulk::min_bulk_memory_bytes);
+  return command
+      .add_option_function<uint64_t>(
+          "--memory-mib",
+          [&resources](uint64_t size_mib) { resources.memory_bytes = size_mib * mebibyte; },
+          "Memory of a bulk load, which uses TMPDIR for the rest. Default: a quarter of the "
+          "machine's")
+      ->check(CLI::Range(bulk::min_bulk_memory_bytes / mebibyte, uint64_t{1} << 24));
 }
 
 void add_connection_options(CLI::App& command, client::ClientOptions& options) {

@@ -7,7 +7,12 @@
 #include <functional>
 #include <string>
 
+#include "bulk/partition.h"
 #include "hivegraph/client.h"
+
+namespace hivegraph::bulk {
+struct BulkResources;
+}
 
 namespace hivegraph::cli {
 
@@ -21,6 +26,12 @@ CLI::App& add_command(CLI::App& parent, const std::string& name, const std::stri
 // something else, such as a URL, but that the kernel would take for a relative path.
 CLI::Validator require_local_file();  // Accepts "-", for standard input or output.
 CLI::Validator require_local_path();
+
+// Adds --partition I/N, for one of N processes that together do a job.
+CLI::Option* add_partition_option(CLI::App& command, bulk::Partition& partition);
+
+// Sets `resources` to this machine's defaults, and adds --memory-mib.
+CLI::Option* add_bulk_memory_option(CLI::App& command, bulk::BulkResources& resources);
 
 // Adds --address, --user, --password-file and the TLS options. Parsing stores them in `options`,
 // with the subcommand's name.

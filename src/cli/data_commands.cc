@@ -35,6 +35,10 @@ struct DataOptions {
   std::string vertex;
   bulk::ImportOptions import;
   bulk::PurgeOptions purge;
+  bulk::Partition partition;
+  bulk::BulkResources bulk_resources;
+  bool is_bulk = false;
+  bool aborts = false;
   bool dry_run = false;
   bool repair = false;
   bool keep = false;
@@ -78,15 +82,44 @@ Report create_import_report(const bulk::ImportSummary& summary, std::string text
   return report;
 }
 
+Report abort_bulk_import(bulk::ClientPool& pool, const std::string& edge_type) {
+  const bool is_aborted = bulk::abort_bulk_load(pool.get_control_client(), edge_type);
+  return {is_aborted ? fmt::format("Aborted the bulk load of {}", edge_type)
+                     : fmt::format("Edge type {} has no unfinished bulk load", edge_type),
+          {{"is_aborted", is_aborted}}};
+}
+
+absl::StatusOr<Report> run_bulk_import(const bulk::ImportOptions& import,
+                                       const DataOptions& options, bulk::ClientPool& pool) {
+  bulk::BulkResources resources = options.bulk_resources;
+  resources.connection_count = options.connection_count;
+  ASSIGN_OR_RETURN(const auto summary, bulk::import_edges_in_bulk(import, resources, pool));
+  const std::string edge_count_text =
+      summary.awaits_other_partitions
+          ? "the type opens when the other partitions have finished"
+          : fmt::format("{} new edges{}", summary.created_count,
+                        import.partition.count > 1 ? " from all partitions" : "");
+  Report report = create_import_report(
+      summary, fmt::format("Imported {} rows ({})", summary.row_count, edge_count_text));
+  report.fields["is_complete"] = !summary.awaits_other_partitions;
+  return report;
+}
+
 absl::StatusOr<Report> run_import(const DataOptions& options) {
+  bulk::ImportOptions import = options.import;
+  if (import.paths.empty() && !options.aborts)
+    return absl::InvalidArgumentError("FILE is required");
+  import.partition = options.partition;
   if (options.dry_run) {
-    ASSIGN_OR_RETURN(const auto summary, bulk::import_edges(options.import, nullptr));
+    ASSIGN_OR_RETURN(const auto summary, bulk::import_edges(import, nullptr));
     return create_import_report(summary, fmt::format("Parsed {} valid rows", summary.row_count));
   }
   bulk::ClientPool pool = open_pool(options);
   RETURN_IF_ERROR(
       bulk::check_edge_type_exists(pool.get_control_client(), options.import.format.edge_type));
-  ASSIGN_OR_RETURN(const auto summary, bulk::import_edges(options.import, &pool));
+  if (options.aborts) return abort_bulk_import(pool, import.format.edge_type);
+  if (options.is_bulk) return run_bulk_import(import, options, pool);
+  ASSIGN_OR_RETURN(const auto summary, bulk::import_edges(import, &pool));
   Report report = create_import_report(
       summary, fmt::format("Imported {} rows ({}{} new edges)", summary.row_count,
                            pool.get_retry_count() > 0 ? "at least " : "", summary.created_count));
@@ -98,7 +131,8 @@ absl::StatusOr<Report> run_export(const DataOptions& options) {
   // This precedes the connections, because /dev/fd/N could name one of their descriptors.
   ASSIGN_OR_RETURN(const auto file, bulk::OutputFile::create(options.path));
   bulk::ClientPool pool = open_pool(options);
-  ASSIGN_OR_RETURN(const uint64_t count, bulk::export_edges(pool, options.edge_type, *file));
+  ASSIGN_OR_RETURN(const uint64_t count,
+                   bulk::export_edges(pool, options.edge_type, options.partition, *file));
   return Report{fmt::format("Exported {} edges", count), {{"edge_count", count}}};
 }
 
@@ -255,7 +289,6 @@ void add_import_options(CLI::App& command, DataOptions& options) {
   command
       .add_option("FILE", options.import.paths,
                   "Text or gzip files, or directories; - is standard input")
-      ->required()
       ->check(require_local_file());
   command.add_option("--type", format.edge_type, "Edge type")->required();
   command
@@ -296,6 +329,20 @@ void add_import_options(CLI::App& command, DataOptions& options) {
   command.add_flag("--allow-rounded-ids", format.allow_rounded_ids,
                    "Accept a file whose long IDs look rounded to 15 digits");
   command.add_flag("--dry-run", options.dry_run, "Check the files without contacting a cluster");
+  CLI::Option* partition = add_partition_option(command, options.partition);
+  CLI::Option* bulk =
+      command
+          .add_flag("--bulk", options.is_bulk,
+                    "Fill an empty type several times faster; it is unavailable until the end")
+          ->excludes("--rate");
+  command.add_flag("--abort", options.aborts, "Cancel an unfinished bulk import of --type")
+      ->needs(bulk)
+      ->excludes("--dry-run");
+  command
+      .add_flag("--separate-inputs", options.import.has_separate_inputs,
+                "Each partition has its own files, and imports all of their rows")
+      ->needs(bulk, partition);
+  add_bulk_memory_option(command, options.bulk_resources)->needs(bulk);
 }
 
 void add_purge_options(CLI::App& command, bulk::PurgeOptions& options) {
@@ -350,6 +397,7 @@ void add_data_commands(CLI::App& app) {
       ->required()
       ->check(require_local_file());
   export_command.add_option("--type", options->edge_type, "Edge type")->required();
+  add_partition_option(export_command, options->partition);
 
   CLI::App& purge = add_data_command("purge", "Remove the edges from and to a vertex", run_purge);
   purge.add_option("VERTEX", options->vertex, "Vertex ID")->required();

@@ -27,7 +27,11 @@ RouteMap::RouteMap(const Reply& reply) {
 }
 
 size_t RouteMap::find_address_index(uint64_t vertex) const {
-  const auto next_route = std::ranges::upper_bound(first_hashes_, mix_bits(vertex));
+  return find_address_index_by_hash(mix_bits(vertex));
+}
+
+size_t RouteMap::find_address_index_by_hash(uint64_t vertex_hash) const {
+  const auto next_route = std::ranges::upper_bound(first_hashes_, vertex_hash);
   return address_indexes_[next_route - first_hashes_.begin() - 1];
 }
 

@@ -22,6 +22,8 @@ class RouteMap {
   const std::vector<std::string>& get_addresses() const { return addresses_; }
   // Returns the index in get_addresses() of the node that leads the lists of `vertex`.
   size_t find_address_index(uint64_t vertex) const;
+  // The same for the hash of a vertex, as in EDGE.ROUTES.
+  size_t find_address_index_by_hash(uint64_t vertex_hash) const;
 
  private:
   std::vector<std::string> addresses_;

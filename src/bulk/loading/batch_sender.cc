@@ -1,0 +1,121 @@
+#include "bulk/loading/batch_sender.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+#include <future>
+#include <map>
+#include <mutex>
+#include <tuple>
+
+#include "base/containers.h"
+#include "base/progress.h"
+#include "bulk/loading/batch_scheduler.h"
+#include "hivegraph/routing.h"
+
+namespace hivegraph::bulk {
+namespace {
+
+// Of all processes together. A batch waits for a commit, so a reactor needs several to stay busy.
+constexpr size_t batches_per_reactor = 4;
+constexpr size_t min_default_connection_count = 8;
+constexpr size_t max_default_connection_count = 64;
+// A node may have this many times its even share of the batches in flight.
+constexpr size_t max_node_share_factor = 2;
+constexpr std::chrono::seconds route_refresh_interval{1};
+
+// The idle connections to each node. Thread-safe.
+class ConnectionCache {
+ public:
+  explicit ConnectionCache(const client::Client& model)
+      : model_(model.clone_with_options(model.get_options())) {}
+
+  // The client starts at `address`, or at any node if that is empty, and fails over to the others.
+  client::Client take_client(std::string address) {
+    const std::lock_guard lock(mutex_);
+    client::ClientOptions options = model_.get_options();
+    std::vector<std::string>& addresses = options.addresses;
+    if (address.empty()) address = addresses[unrouted_count_++ % addresses.size()];
+    if (auto entry = idle_clients_.extract(address)) return std::move(entry.mapped());
+    std::ranges::rotate(addresses, std::ranges::find(addresses, address));
+    return model_.clone_with_options(std::move(options));
+  }
+
+  void return_client(client::Client client, size_t max_idle_count) {
+    const std::lock_guard lock(mutex_);
+    const std::string address = client.get_address();
+    if (idle_clients_.count(address) < max_idle_count) {
+      idle_clients_.emplace(address, std::move(client));
+    }
+  }
+
+ private:
+  const client::Client model_;
+  std::mutex mutex_;
+  std::multimap<std::string, client::Client> idle_clients_;
+  size_t unrouted_count_ = 0;
+};
+
+// Routes are hints, because any node forwards a batch to the leaders of its shards.
+BatchScheduler::Router read_routes(client::Client& client,
+                                   const std::vector<StoredBatch>& batches) {
+  client::RouteMap routes(client.execute({"EDGE.ROUTES"}, client::Retry::Always));
+  std::vector<std::string> addresses = routes.get_addresses();
+  for (std::string& address : addresses) {
+    // The pool knows only the advertised addresses that this process can reach.
+    if (!contains(client.get_options().addresses, address)) address.clear();
+  }
+  return [routes = std::move(routes), addresses = std::move(addresses), &batches](size_t index) {
+    return addresses[routes.find_address_index_by_hash(batches[index].first_vertex_hash)];
+  };
+}
+
+}  // namespace
+
+void send_batches(ClientPool& pool, const std::deque<BulkRun>& runs, SpillFile& file,
+                  std::vector<StoredBatch> batches, Partition partition, size_t connection_count) {
+  if (batches.empty()) return;
+  if (connection_count == 0) {
+    connection_count = std::clamp(batches_per_reactor * pool.count_reactors() / partition.count,
+                                  min_default_connection_count, max_default_connection_count);
+  }
+  const size_t max_batches_per_node =
+      1 + (max_node_share_factor * connection_count / pool.get_node_count());
+  std::ranges::sort(batches, {}, [](const StoredBatch& batch) {
+    return std::tuple(batch.first_vertex_hash, batch.type_index, batch.sequence);
+  });
+  uint64_t link_count = 0;
+  for (const StoredBatch& batch : batches) link_count += batch.link_count;
+  ProgressReporter progress("send", "links", link_count);
+
+  client::Client& control_client = pool.get_control_client();
+  ConnectionCache connections(control_client);
+  BatchScheduler scheduler({.batch_count = batches.size(),
+                            .random_seed = partition.index,
+                            .max_batches_per_node = max_batches_per_node});
+  scheduler.set_router(read_routes(control_client, batches));
+  const auto run_worker = [&] {
+    // A failure stops the other workers too.
+    const absl::Cleanup stop_others = [&] { scheduler.cancel_batches(); };
+    while (const auto assignment = scheduler.take_batch()) {
+      StoredBatch& batch = batches[assignment->batch_index];
+      client::Client client = connections.take_client(assignment->address);
+      client.execute(runs[batch.type_index].build_rows_command(batch.take_rows(file)),
+                     client::Retry::Always);
+      connections.return_client(std::move(client), max_batches_per_node);
+      scheduler.complete_batch(*assignment);
+      progress.add_count(batch.link_count);
+    }
+  };
+  std::vector<std::future<void>> workers(connection_count);
+  const absl::Cleanup stop_workers = [&] { scheduler.cancel_batches(); };
+  for (std::future<void>& worker : workers) worker = std::async(std::launch::async, run_worker);
+  for (std::future<void>& worker : workers) {
+    while (worker.wait_for(route_refresh_interval) == std::future_status::timeout) {
+      scheduler.set_router(read_routes(control_client, batches));
+    }
+    worker.get();
+  }
+}
+
+}  // namespace hivegraph::bulk
