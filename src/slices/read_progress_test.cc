@@ -71,6 +71,36 @@ TEST_F(ReadProgressTest, LargeOperationsExceedCacheTogether) {
   EXPECT_EQ(find_rows(large_values, 20, 100), 20);
 }
 
+TEST_F(ReadProgressTest, EachOperationExceedsMemory) {
+  restart_with_memory(mebibyte);
+  EXPECT_EQ(find_rows(large_values, 3, 24), 3);
+}
+
+TEST_F(ReadProgressTest, ScanExceedsMemoryAndReleasesItAfterwards) {
+  constexpr size_t link_count = 100'000;
+  constexpr size_t memory_bytes = 64 * kibibyte;
+  ShardRows& shard = install_lists(1, link_count);
+  settle_store();
+  get_store().set_memory_limit(memory_bytes);
+  const std::string prefix = create_prefix(0);
+  ByteBuffer output;
+  size_t attempt_count = 0;
+  size_t peak_memory_bytes = 0;
+  std::optional<size_t> row_count;
+  std::function<void()> run_attempt = [&] {
+    peak_memory_bytes = std::max(peak_memory_bytes, get_store().get_memory_bytes());
+    row_count =
+        shard.read_rows({prefix, min_suffix, max_suffix}, KeyOrder::Ascending, link_count, output);
+    if (!row_count && ++attempt_count < 1000) shard.wait_for_load([&] { run_attempt(); });
+  };
+  run_attempt();
+  ASSERT_EQ(node.wait_until([&] { return row_count || attempt_count == 1000; }), absl::OkStatus());
+  EXPECT_EQ(row_count, link_count);
+  settle_store();
+  EXPECT_GT(peak_memory_bytes, 2 * memory_bytes);
+  EXPECT_LT(get_store().get_memory_bytes(), peak_memory_bytes / 2);
+}
+
 TEST_F(ReadProgressTest, QueuedLoadsOfSingleReadsExceedCache) {
   for (const size_t reader_count : {10, 1000}) {
     ASSERT_EQ(node.restart_node(), absl::OkStatus());

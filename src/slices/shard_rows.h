@@ -37,8 +37,8 @@ struct ShardSize {
 // call blocks.
 //
 // After a read has returned nullopt or ScanEnd::Missed, the caller checks is_damaged(), and
-// otherwise calls wait_for_load() and repeats its operation in the callback. That completes if the
-// pages of the operation fit in half of the store's memory.
+// otherwise calls wait_for_load() and repeats its operation in the callback. That completes even
+// if the pages of the operation exceed the store's memory, by up to 256 MiB.
 class ShardRows final : public storage::RowReader {
  public:
   ShardRows(StoreCore& core, SliceLoader& loader, ShardImage image);

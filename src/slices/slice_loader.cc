@@ -28,8 +28,9 @@ void SliceLoader::wait_for_last_miss(Callback<> on_loaded) {
                                    core_.metrics.closed_slice_count});
     return;
   }
-  Waiter waiter{std::move(on_loaded), core_.wait_token, retry_->operation_number,
-                retry_->closed_slice_count, reserve_for_retry()};
+  Waiter waiter{std::move(on_loaded),       core_.wait_token,    retry_->operation_number,
+                retry_->closed_slice_count, reserve_for_retry(), extend_cache_if_stalled()};
+  retry_->has_missed = true;
   if (should_suspend(waiter)) {
     suspended_waiters_.emplace(retry_->operation_number, std::move(waiter));
     return;
@@ -49,6 +50,22 @@ size_t SliceLoader::reserve_for_retry() {
                     std::max<size_t>(core_.usage.open_slice_count, 1);
   }
   return std::max(needed_bytes, block_size_bytes);
+}
+
+// The accessed bytes count a page at each access, so they can far exceed what an operation needs.
+// Only an attempt that gets no further than an earlier one shows that the cache is too small.
+size_t SliceLoader::extend_cache_if_stalled() {
+  const size_t requested_bytes = last_miss_->requested_bytes;
+  if (requested_bytes == 0) return retry_->max_accessed_bytes;
+  const size_t accessed_bytes = core_.cache.get_accessed_bytes() - retry_->start_accessed_bytes;
+  if (accessed_bytes > retry_->max_accessed_bytes) return accessed_bytes;
+  const size_t capacity_bytes = core_.cache.get_capacity_bytes();
+  if (core_.is_retrying_oldest && !core_.cache.has_room_for(requested_bytes + block_size_bytes) &&
+      capacity_bytes < 2 * (retry_->max_accessed_bytes + requested_bytes)) {
+    extending_operation_number_ = retry_->operation_number;
+    core_.set_extended_cache_bytes(capacity_bytes + std::max(capacity_bytes / 8, requested_bytes));
+  }
+  return retry_->max_accessed_bytes;
 }
 
 size_t SliceLoader::reserve_cache_for_miss(uint64_t previous_accessed_bytes) {
@@ -80,13 +97,17 @@ void SliceLoader::finish_request(Miss& miss) {
 }
 
 void SliceLoader::run_retry(Waiter waiter) {
-  retry_ = {waiter.operation_number, waiter.closed_slice_count, core_.cache.get_accessed_bytes()};
+  retry_ = {waiter.operation_number, waiter.closed_slice_count, core_.cache.get_accessed_bytes(),
+            waiter.max_accessed_bytes};
   core_.retried_slice_count = 0;
   core_.read_count_before_retry = core_.read_count;
   const auto& numbers = running_operation_numbers_;
   core_.is_retrying_oldest = numbers.empty() || waiter.operation_number <= *numbers.begin();
   if (core_.is_retrying_oldest) core_.pin_number = waiter.operation_number;
   waiter.on_loaded();
+  if (!retry_->has_missed && waiter.operation_number == extending_operation_number_) {
+    core_.set_extended_cache_bytes(0);
+  }
   core_.is_retrying_oldest = false;
   core_.pin_number = numbers.empty() ? 0 : *numbers.begin();
   retry_.reset();

@@ -16,7 +16,8 @@ namespace hivegraph::slices {
 //
 // An operation that misses again in its retry needs its earlier pages and slices to stay. If those
 // of all such operations do not fit, they would evict each other's forever. The larger ones are
-// then suspended until others end. The oldest running one never is, so each completes.
+// then suspended until others end. The oldest running one never is, so each completes: if it
+// keeps evicting its own pages, the cache grows until it ends.
 class SliceLoader {
  public:
   explicit SliceLoader(StoreCore& core) : core_(core) {}
@@ -37,15 +38,18 @@ class SliceLoader {
   struct Waiter {
     Callback<> on_loaded;
     std::shared_ptr<const bool> wait_token;
-    uint64_t operation_number;    // Of its first miss.
-    uint64_t closed_slice_count;  // At its first miss.
-    size_t needed_bytes = 0;      // Zero after the first miss. Otherwise, of its last attempt.
+    uint64_t operation_number;      // Of its first miss.
+    uint64_t closed_slice_count;    // At its first miss.
+    size_t needed_bytes = 0;        // Zero after the first miss. Otherwise, of its last attempt.
+    size_t max_accessed_bytes = 0;  // Of any attempt that has missed a page.
   };
   // Exists while the callback of a waiter runs.
   struct Retry {
     uint64_t operation_number;
     uint64_t closed_slice_count;
     uint64_t start_accessed_bytes;
+    size_t max_accessed_bytes;
+    bool has_missed = false;
   };
   // What one read is waiting for.
   struct Miss {
@@ -71,6 +75,8 @@ class SliceLoader {
   void finish_request(Miss& miss);
   // Reserves the pages of the current retry, and returns its part of the budget.
   size_t reserve_for_retry();
+  // Returns the new Waiter::max_accessed_bytes of the current retry.
+  size_t extend_cache_if_stalled();
   size_t get_retry_budget_bytes() const { return core_.cache.get_capacity_bytes() / 2; }
   bool should_suspend(const Waiter& waiter) const;
   void run_retry(Waiter waiter);
@@ -88,6 +94,7 @@ class SliceLoader {
   std::shared_ptr<Miss> last_miss_;
   uint64_t operation_count_ = 0;
   std::optional<Retry> retry_;
+  uint64_t extending_operation_number_ = 0;  // The cache's extension ends with this operation.
   // The operations that have missed more than once and are not suspended, and their needed bytes.
   absl::btree_multiset<uint64_t> running_operation_numbers_;
   size_t running_needed_bytes_ = 0;

@@ -6,6 +6,9 @@
 namespace hivegraph::slices {
 namespace {
 
+// Only address space. It exceeds the pages of any request, which has at most 10,000 rows.
+constexpr size_t max_cache_extension_bytes = 256 * mebibyte;
+
 // Beyond those of the widest read, these stay open whatever they need.
 constexpr size_t spare_open_slice_count = 3;
 
@@ -16,7 +19,7 @@ StoreCore::StoreCore(Reactor& reactor, SliceDirectory& directory, const SliceSto
       directory(directory),
       options(options),
       limits(options),
-      cache(options.memory_bytes, options.prefault_executor) {}
+      cache(options.memory_bytes + max_cache_extension_bytes, options.prefault_executor) {}
 
 StoreCore::~StoreCore() = default;
 
@@ -64,8 +67,10 @@ void StoreCore::update_usage() {
   close_excess_slices();
   const size_t min_capacity_bytes =
       std::clamp(reserved_cache_bytes_, limits.memory_bytes / 8, limits.memory_bytes / 2);
-  cache.set_capacity(limits.memory_bytes -
-                     std::min(get_uncached_bytes(), limits.memory_bytes - min_capacity_bytes));
+  const size_t capacity_bytes =
+      limits.memory_bytes -
+      std::min(get_uncached_bytes(), limits.memory_bytes - min_capacity_bytes);
+  cache.set_capacity(std::max(capacity_bytes, extended_cache_bytes_));
   if (on_usage_updated) on_usage_updated();
 }
 
@@ -74,6 +79,12 @@ void StoreCore::reserve_cache_bytes(size_t size_bytes) {
   reserved_cache_bytes_ =
       std::max(reserved_cache_bytes_, std::min(2 * size_bytes, limits.memory_bytes / 2));
   if (reserved_cache_bytes_ > cache.get_capacity_bytes()) cache.set_capacity(reserved_cache_bytes_);
+}
+
+void StoreCore::set_extended_cache_bytes(size_t size_bytes) {
+  extended_cache_bytes_ = size_bytes;
+  if (size_bytes > cache.get_capacity_bytes()) return cache.set_capacity(size_bytes);
+  schedule_usage_update();
 }
 
 void StoreCore::decay_reservations() {

@@ -58,6 +58,8 @@ class StoreCore {
   void update_usage();
   // Keeps room for an operation that needs `size_bytes` of pages at once, up to half of the memory.
   void reserve_cache_bytes(size_t size_bytes);
+  // Keeps the cache at this capacity or more, even beyond the memory limit. Zero ends that.
+  void set_extended_cache_bytes(size_t size_bytes);
   void record_slice_read(Slice& slice) {
     retried_slice_count += slice.last_read_number <= read_count_before_retry ? 1 : 0;
     slice.last_read_number = ++read_count;
@@ -111,6 +113,7 @@ class StoreCore {
   size_t get_uncached_bytes() const;
 
   size_t reserved_cache_bytes_ = 0;
+  size_t extended_cache_bytes_ = 0;
   size_t growth_bytes_ = 0;
   size_t max_growth_bytes_ = 0;
   bool is_update_scheduled_ = false;
