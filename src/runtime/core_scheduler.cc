@@ -16,6 +16,8 @@ constexpr uint64_t min_interactive_request_count = 4;
 constexpr Duration detection_duration = 200ms;
 // Bounds the pause after a long step, so that a rising backlog takes effect.
 constexpr Duration max_pause_duration = 100ms;
+// Requests can begin to wait for a checkpoint at any time.
+constexpr Duration max_checkpoint_pause_duration = 10ms;
 // The base latency follows a disk that has become slower within about this many syncs.
 constexpr int base_latency_sync_count = 4096;
 // A class may make up for this much time that it has spent waiting for the disk or the CPU.
@@ -94,6 +96,8 @@ CoreScheduler::Share CoreScheduler::compute_share(WorkClass work_class, Monotoni
         iteration_durations_.recent / to_seconds(options_.target_iteration_duration / 2);
     spare_share *= std::max(1 - busy_ratio, std::pow(own_bucket.backlog.load(), 4));
   }
+  // Its CPU time is small, but it would write megabytes at once, for which every sync then waits.
+  if (work_class == WorkClass::Checkpoint) spare_share = 0;
   const double factor =
       std::min(iteration_durations_.compute_share_factor(options_.target_iteration_duration),
                sync_delays_.compute_share_factor(options_.target_sync_delay));
@@ -104,7 +108,9 @@ CoreScheduler::Share CoreScheduler::compute_share(WorkClass work_class, Monotoni
 MonotonicTime CoreScheduler::get_resume_time(WorkClass work_class, MonotonicTime now) {
   Bucket& bucket = get_bucket(work_class);
   const Duration usage(bucket.unpaid_usage_ns.exchange(0));
-  if (!has_interactive_load(now)) return now;
+  const bool is_checkpoint = work_class == WorkClass::Checkpoint;
+  if (!has_interactive_load(now) || (is_checkpoint && bucket.backlog == 1)) return now;
+  const Duration max_pause = is_checkpoint ? max_checkpoint_pause_duration : max_pause_duration;
   const Share share = compute_share(work_class, now);
   const auto cost = std::chrono::duration_cast<Duration>(usage / (share.guaranteed + share.spare));
   bucket.sampled_usage_ns += std::chrono::duration_cast<Duration>(cost * share.guaranteed).count();
@@ -112,7 +118,7 @@ MonotonicTime CoreScheduler::get_resume_time(WorkClass work_class, MonotonicTime
   MonotonicTime resume_time;
   do {
     resume_time = std::min(std::max(previous_time, now - usage - max_credit_duration) + cost,
-                           now + max_pause_duration);
+                           now + max_pause);
   } while (!bucket.resume_time.compare_exchange_weak(previous_time, resume_time));
   return resume_time;
 }

@@ -16,7 +16,8 @@ namespace hivegraph {
 
 enum class WorkClass : uint8_t {
   Rewrite,
-  Transfer,  // Of log entries to a lagging replica.
+  Checkpoint,  // It gets no spare time, and does not wait at all at its full backlog.
+  Transfer,    // Of log entries to a lagging replica.
   Snapshot,
   Warming,      // Of the cache.
   Bulk,         // Scans and loads that a client has requested.

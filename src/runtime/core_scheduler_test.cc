@@ -71,6 +71,14 @@ TEST_F(CoreSchedulerTest, ShareFollowsBacklogWhenReactorIsCongested) {
   EXPECT_NEAR(measure_shares({Rewrite}, long_iteration)[0], options.max_guaranteed_cpu_share, 0.01);
 }
 
+TEST_F(CoreSchedulerTest, CheckpointTakesNoSpareTimeAndDoesNotWaitAtFullBacklog) {
+  EXPECT_NEAR(measure_shares({Checkpoint}, short_iteration)[0], options.min_cpu_share, 0.01);
+  scheduler_.add_usage(Checkpoint, 1s);
+  EXPECT_LE(scheduler_.get_resume_time(Checkpoint, now_), now_ + 10ms);
+  scheduler_.set_backlog(Checkpoint, 1);
+  EXPECT_EQ(scheduler_.get_resume_time(Checkpoint, now_), now_);
+}
+
 TEST_F(CoreSchedulerTest, BoundsSumOfGuaranteesWithoutStarvingAnyClass) {
   scheduler_.set_backlog(Transfer, 1);
   scheduler_.set_backlog(Rewrite, 1);

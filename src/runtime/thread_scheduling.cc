@@ -28,7 +28,7 @@ constexpr Duration reactor_time_slice = 500us;
 constexpr Duration background_slice_duration = 200us;
 
 std::atomic<size_t> process_reactor_count = 0;
-thread_local bool is_background_thread = false;
+thread_local bool is_executor_thread = false;
 thread_local WorkScope* current_scope = nullptr;
 thread_local MonotonicTime slice_start_time;
 thread_local std::optional<size_t> pinned_reactor_index;
@@ -82,6 +82,7 @@ void set_up_reactor_thread(size_t reactor_index, size_t reactor_count) {
 }
 
 void set_up_executor_thread(const std::string& name) {
+  is_executor_thread = true;
   set_thread_name(name);
   set_time_slice(executor_time_slice);
 }
@@ -89,7 +90,6 @@ void set_up_executor_thread(const std::string& name) {
 void set_urgent_priority() { set_nice_increment(urgent_nice_increment); }
 
 void set_background_priority() {
-  is_background_thread = true;
   set_time_slice(executor_time_slice);
   set_nice_increment(background_nice_increment);
 }
@@ -122,7 +122,7 @@ void WorkScope::wait_for_turn() {
 
 void thread_scheduling_internal::pause_if_slice_ended() {
   work_since_clock_read = 0;
-  if (!is_background_thread || current_scope == nullptr ||
+  if (!is_executor_thread || current_scope == nullptr ||
       read_monotonic_clock() < slice_start_time + background_slice_duration) {
     return;
   }

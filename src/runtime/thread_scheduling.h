@@ -21,7 +21,7 @@ void set_up_executor_thread(const std::string& name);
 // Raises the thread's share of a core, if RLIMIT_NICE or CAP_SYS_NICE permits it.
 void set_urgent_priority();
 
-// Lowers the thread's share of a core, and enables yield_to_reactors(). Idempotent.
+// Lowers the thread's share of a core. Idempotent.
 void set_background_priority();
 
 // Adds the thread's CPU time during its lifetime to the usage of `work_class`. Of nested scopes,
@@ -49,7 +49,7 @@ inline thread_local uint64_t work_since_clock_read = 0;
 void pause_if_slice_ended();
 }  // namespace thread_scheduling_internal
 
-// Long loops call this, with a rough cost of their last step. It pauses a background thread in a
+// Long loops call this, with a rough cost of their last step. It pauses an executor's thread in a
 // WorkScope after each short slice of work, and does nothing on other threads. The kernel
 // would switch only at its next tick, and a reactor that waits for that delays every connection.
 inline void yield_to_reactors(uint64_t work_ns) {

@@ -15,6 +15,8 @@ namespace {
 constexpr Duration sweep_interval = 2s;
 // A failed rewrite is logged only after this long without one.
 constexpr Duration quiet_duration = 1min;
+// Several times the rate at which one reactor rewrites beside interactive requests.
+constexpr Duration deletion_pause_per_mib = 2ms;
 // A rewrite costs about as much as copying this many bytes, besides its rows.
 constexpr double rewrite_overhead_bytes = 64 * kibibyte;
 // Reads trigger a rewrite once they have wasted about a quarter of its cost.
@@ -101,24 +103,45 @@ void Maintenance::mark_slices_in_sparse_files() {
 }
 
 Task<> Maintenance::run_worker() {
-  SliceDirectory& directory = core_.directory;
-  while (!directory.has_failed()) {
-    bool has_worked = false;
-    if (directory.has_unreferenced_files()) {
-      const absl::Status status =
-          co_await run_job(directory.get_background_executor(), core_.reactor,
-                           [&] { return directory.delete_unreferenced_files(); });
-      directory.stop_if_fatal(status);
-      has_worked = status.ok();
+  while (!core_.directory.has_failed()) {
+    if (core_.directory.has_unreferenced_files() && !is_deleting_) {
+      // A rewrite that lacks space must not be tried again before the deletions.
+      if (core_.reactor.get_scheduler().has_interactive_load() && !has_recent_failure()) {
+        spawn_task(delete_files());
+      } else {
+        co_await delete_files();
+      }
     }
     if (co_await run_next_job()) {
       core_.update_usage();
-    } else if (!has_worked) {
+    } else {
       is_idle_ = true;
       co_await signal_.wait_for_work();
       is_idle_ = false;
     }
   }
+}
+
+bool Maintenance::has_recent_failure() const {
+  return core_.reactor.get_time() < retry_time_ + quiet_duration;
+}
+
+// A checkpoint releases the inputs of seconds of rewrites at once. A file system that discards the
+// freed blocks would keep the log's syncs waiting for all of them.
+Task<> Maintenance::delete_files() {
+  SliceDirectory& directory = core_.directory;
+  is_deleting_ = true;
+  while (!directory.has_failed() && directory.has_unreferenced_files()) {
+    const absl::StatusOr<uint64_t> size_bytes =
+        co_await run_job(directory.get_background_executor(), core_.reactor,
+                         [&] { return directory.delete_unreferenced_file(); });
+    directory.stop_if_fatal(size_bytes.status());
+    if (!size_bytes.ok()) break;
+    if (core_.reactor.get_scheduler().has_interactive_load() && !has_recent_failure()) {
+      co_await sleep_for(core_.reactor, deletion_pause_per_mib * *size_bytes / mebibyte);
+    }
+  }
+  is_deleting_ = false;
 }
 
 Task<bool> Maintenance::run_next_job() {

@@ -13,11 +13,13 @@ class Maintenance {
   // Call it after the slices or their usage have changed.
   void wake_worker() { signal_.wake_waiter(); }
   // Whether the worker has found nothing to do.
-  bool is_idle() const { return is_idle_; }
+  bool is_idle() const { return is_idle_ && !is_deleting_; }
   bool is_waiting_for_space() const { return core_.reactor.get_time() < retry_time_; }
 
  private:
   Task<> run_worker();
+  Task<> delete_files();
+  bool has_recent_failure() const;
   // Returns false if no job is due.
   Task<bool> run_next_job();
   void sweep_slices();
@@ -44,6 +46,7 @@ class Maintenance {
   MonotonicTime shrinking_retry_time_ = MonotonicTime::min();
   size_t resave_count_since_rewrite_ = 0;
   bool is_idle_ = false;
+  bool is_deleting_ = false;
 };
 
 }  // namespace hivegraph::slices

@@ -9,6 +9,7 @@
 #include "base/logging.h"
 #include "base/varint.h"
 #include "runtime/file_window.h"
+#include "runtime/thread_scheduling.h"
 #include "storage/repeated_read.h"
 
 namespace hivegraph::slices {
@@ -16,7 +17,9 @@ namespace {
 
 constexpr uint64_t mirrored_file_magic = 0x7365'6369'6c73'6768;  // "hgslices"
 constexpr uint64_t format_version = 1;
-constexpr size_t max_write_bytes = mebibyte;
+// Syncs of the log pass between the writes.
+constexpr size_t max_write_bytes = 256 * kibibyte;
+constexpr uint64_t work_per_shard_ns = 10'000;
 
 struct CopyHeader {
   uint64_t checksum;  // Of the other fields and the content.
@@ -138,7 +141,10 @@ absl::Cord format_copy(const absl::Cord& content) {
   XXH3_state_t hash;
   XXH3_64bits_reset(&hash);
   XXH3_64bits_update(&hash, &header.magic, sizeof(header) - sizeof(header.checksum));
-  for (const auto chunk : content.Chunks()) XXH3_64bits_update(&hash, chunk.data(), chunk.size());
+  for (const auto chunk : content.Chunks()) {
+    XXH3_64bits_update(&hash, chunk.data(), chunk.size());
+    yield_to_reactors(/*work_ns=*/chunk.size());
+  }
   header.checksum = XXH3_64bits_digest(&hash);
   absl::Cord copy(std::string(view_bytes(header)));
   copy.Append(content);
@@ -154,8 +160,10 @@ absl::Status write_copies(File& file, const absl::Cord& copy) {
     const std::span<char> buffer = window.prepare_read(0, part.size());
     char* position = buffer.data();
     for (const auto chunk : part.Chunks()) position = std::ranges::copy(chunk, position).out;
-    RETURN_IF_ERROR(file.write_at(offset, {buffer.data(), buffer.size()}));
-    RETURN_IF_ERROR(file.write_at(copy.size() + offset, {buffer.data(), buffer.size()}));
+    for (const size_t file_offset : {offset, copy.size() + offset}) {
+      RETURN_IF_ERROR(file.write_at(file_offset, {buffer.data(), buffer.size()}));
+      yield_to_reactors(/*work_ns=*/buffer.size());
+    }
   }
   return file.sync();
 }
@@ -188,7 +196,10 @@ absl::Cord encode_manifest(const Manifest& manifest) {
                  files.size(), manifest.shards.size());
   output.append_string(manifest.reactor_state);
   for (const auto& file : files) append_varints(output, file->id, file->kind, file->size_bytes);
-  for (const ShardImage& shard : manifest.shards) append_shard(result, output, shard);
+  for (const ShardImage& shard : manifest.shards) {
+    append_shard(result, output, shard);
+    yield_to_reactors(work_per_shard_ns);
+  }
   move_bytes(output, result);
   return result;
 }

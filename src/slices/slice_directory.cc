@@ -384,19 +384,24 @@ bool SliceDirectory::has_unreferenced_files() const {
 }
 
 absl::Status SliceDirectory::delete_unreferenced_files() {
-  while (!has_failed_) {
-    std::unique_lock lock(shared_state_->mutex);
-    if (shared_state_->unreferenced_files.empty()) break;
-    const StoredFile file = shared_state_->unreferenced_files.back();
-    shared_state_->unreferenced_files.pop_back();
-    lock.unlock();
-    if (absl::Status status = file_system_.remove_path(get_path(file)); !status.ok()) {
-      lock.lock();
-      shared_state_->unreferenced_files.push_back(file);
-      return status;
-    }
+  while (!has_failed_ && has_unreferenced_files()) {
+    RETURN_IF_ERROR(delete_unreferenced_file().status());
   }
   return absl::OkStatus();
+}
+
+absl::StatusOr<uint64_t> SliceDirectory::delete_unreferenced_file() {
+  std::unique_lock lock(shared_state_->mutex);
+  if (has_failed_ || shared_state_->unreferenced_files.empty()) return 0;
+  const StoredFile file = shared_state_->unreferenced_files.back();
+  shared_state_->unreferenced_files.pop_back();
+  lock.unlock();
+  if (absl::Status status = file_system_.remove_path(get_path(file)); !status.ok()) {
+    lock.lock();
+    shared_state_->unreferenced_files.push_back(file);
+    return status;
+  }
+  return file.size_bytes;
 }
 
 absl::StatusOr<SliceDirectory::SpaceReservation> SliceDirectory::reserve_space(

@@ -84,6 +84,8 @@ class SliceDirectory {
   bool has_unreferenced_files() const;
   // Blocks.
   absl::Status delete_unreferenced_files();
+  // Deletes at most one, and returns its size. Blocks.
+  absl::StatusOr<uint64_t> delete_unreferenced_file();
 
   // Blocks.
   absl::StatusOr<DiskSpace> get_space() const { return file_system_.get_space(options_.path); }

@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "runtime/thread_scheduling.h"
+
 namespace hivegraph::slices {
 namespace {
 
@@ -9,6 +11,8 @@ constexpr size_t min_memory_bytes = 64 * kibibyte;
 // Obsolete files wait for a checkpoint until they are this old, or this part of the bases.
 constexpr Duration max_obsolete_age = 30s;
 constexpr uint64_t max_obsolete_divisor = 8;
+// A shard with a few seconds of outcomes takes about 50 us.
+constexpr size_t shards_per_capture_step = 4;
 
 // The keys keep their strings alive, so an address cannot be reused while the map exists.
 using SavedChunks = absl::flat_hash_map<std::shared_ptr<const std::string>, FileExtent>;
@@ -27,6 +31,7 @@ absl::StatusOr<uint64_t> write_delta_file(SliceDirectory& directory, Manifest& m
           if (!extent.file) {
             if (!writer) writer.emplace(directory, FileKind::Deltas);
             ASSIGN_OR_RETURN(extent, writer->append_extent(*chunk.unsaved_bytes));
+            yield_to_reactors(/*work_ns=*/extent.size_bytes);
           }
           chunk = {.extent = extent};
         }
@@ -34,6 +39,14 @@ absl::StatusOr<uint64_t> write_delta_file(SliceDirectory& directory, Manifest& m
     }
   }
   return writer ? writer->finish() : 0;
+}
+
+template <typename Job>
+auto run_checkpoint_job(StoreCore& core, Job job) {
+  return run_job(core.directory.get_checkpoint_executor(), core.reactor, [&core, job] {
+    const WorkScope scope(core.reactor.get_scheduler(), WorkClass::Checkpoint);
+    return job();
+  });
 }
 
 }  // namespace
@@ -77,6 +90,7 @@ ShardRows& SliceStore::add_shard(ShardImage image) {
   std::unique_ptr<ShardRows>& shard = core_.shards[image.id];
   HIVEGRAPH_CHECK(shard == nullptr, "the store already has shard {}", image.id);
   shard = std::make_unique<ShardRows>(core_, loader_, std::move(image));
+  ++shard_set_version_;
   core_.schedule_usage_update();
   return *shard;
 }
@@ -88,6 +102,7 @@ ShardRows& SliceStore::create_shard(ShardId id, Lane lane, const KeyRange& range
 void SliceStore::remove_shard(ShardId id) {
   get_shard(id).retire_slices();
   core_.shards.erase(id);
+  ++shard_set_version_;
   core_.schedule_usage_update();
 }
 
@@ -95,6 +110,7 @@ ShardRows& SliceStore::install_slices(ShardImage image) {
   ShardRows* const shard = find_shard(image.id);
   if (shard == nullptr) return add_shard(std::move(image));
   shard->assign_image(std::move(image));
+  ++shard_set_version_;
   core_.schedule_usage_update();
   return *shard;
 }
@@ -130,13 +146,14 @@ void SliceStore::report_read_error(ShardId id, const absl::Status& status) {
   maintenance_.wake_worker();
 }
 
-Task<absl::Status> SliceStore::write_checkpoint(absl::AnyInvocable<CheckpointState()> capture) {
+Task<absl::Status> SliceStore::write_checkpoint(absl::AnyInvocable<CheckpointState()> capture,
+                                                Callback<ShardId> save_shard_state) {
   if (std::exchange(is_checkpoint_running_, true)) {
     co_await await_callback(
         [&](auto on_done) { checkpoint_waiters_.emplace_back(std::move(on_done)); });
   }
   const absl::Status status =
-      co_await save_checkpoint(capture ? std::optional(capture()) : std::nullopt);
+      co_await save_checkpoint(std::move(capture), std::move(save_shard_state));
   core_.directory.stop_if_fatal(status);
   is_checkpoint_running_ = !checkpoint_waiters_.empty();
   if (is_checkpoint_running_) {
@@ -146,16 +163,45 @@ Task<absl::Status> SliceStore::write_checkpoint(absl::AnyInvocable<CheckpointSta
   co_return status;
 }
 
-Task<absl::Status> SliceStore::save_checkpoint(std::optional<CheckpointState> state) {
+Task<bool> SliceStore::capture_shards(Manifest& manifest, Callback<ShardId>& save_shard_state,
+                                      bool is_paced) {
+  const uint64_t version = shard_set_version_;
+  const std::vector<ShardId> ids = list_shards();
+  const auto capture_next_shards = [&] {
+    for (size_t count = 0; count < shards_per_capture_step && version == shard_set_version_ &&
+                           manifest.shards.size() < ids.size();
+         ++count) {
+      const ShardId id = ids[manifest.shards.size()];
+      if (save_shard_state) save_shard_state(id);
+      manifest.shards.push_back(get_shard(id).create_snapshot());
+    }
+  };
+  CoreScheduler& scheduler = core_.reactor.get_scheduler();
+  while (manifest.shards.size() < ids.size()) {
+    if (version != shard_set_version_) co_return false;
+    if (is_paced && scheduler.has_interactive_load()) {
+      co_await scheduler.run_step(WorkClass::Checkpoint, capture_next_shards);
+    } else {
+      capture_next_shards();
+    }
+  }
+  co_return true;
+}
+
+Task<absl::Status> SliceStore::save_checkpoint(absl::AnyInvocable<CheckpointState()> capture,
+                                               Callback<ShardId> save_shard_state) {
   Manifest manifest;
-  if (state) manifest = {state->log_position, std::move(state->reactor_state)};
-  for (const auto& [id, shard] : core_.shards) manifest.shards.push_back(shard->create_snapshot());
-  const uint64_t released_bytes = core_.obsolete_bytes;
+  uint64_t released_bytes = 0;
+  for (bool is_paced = save_shard_state != nullptr;; is_paced = false) {
+    CheckpointState state = capture ? capture() : CheckpointState{};
+    manifest = {state.log_position, std::move(state.reactor_state)};
+    released_bytes = core_.obsolete_bytes;
+    if (co_await capture_shards(manifest, save_shard_state, is_paced)) break;
+  }
 
   SliceDirectory& directory = core_.directory;
   SavedChunks saved_chunks;
-  CO_ASSIGN_OR_RETURN(const uint64_t delta_file_bytes,
-                      co_await run_job(directory.get_checkpoint_executor(), core_.reactor, [&] {
+  CO_ASSIGN_OR_RETURN(const uint64_t delta_file_bytes, co_await run_checkpoint_job(core_, [&] {
                         return write_delta_file(directory, manifest, saved_chunks);
                       }));
   core_.metrics.written_delta_bytes += delta_file_bytes;
@@ -168,10 +214,9 @@ Task<absl::Status> SliceStore::save_checkpoint(std::optional<CheckpointState> st
     }
   });
   core_.update_usage();
-  if (!state) co_return absl::OkStatus();
+  if (!capture) co_return absl::OkStatus();
 
-  CO_ASSIGN_OR_RETURN(const size_t manifest_bytes,
-                      co_await run_job(directory.get_checkpoint_executor(), core_.reactor, [&] {
+  CO_ASSIGN_OR_RETURN(const size_t manifest_bytes, co_await run_checkpoint_job(core_, [&] {
                         saved_chunks.clear();
                         return directory.commit_manifest(core_.reactor.get_index(),
                                                          std::move(manifest));
@@ -184,8 +229,8 @@ Task<absl::Status> SliceStore::save_checkpoint(std::optional<CheckpointState> st
 
   const uint64_t pass_count = core_.metrics.scrub_pass_count;
   if (pass_count > saved_scrub_pass_count_ && core_.reactor.get_index() == 0) {
-    CO_RETURN_IF_ERROR(co_await run_job(directory.get_checkpoint_executor(), core_.reactor,
-                                        [&] { return directory.write_layout(); }));
+    CO_RETURN_IF_ERROR(
+        co_await run_checkpoint_job(core_, [&] { return directory.write_layout(); }));
   }
   saved_scrub_pass_count_ = pass_count;
   co_return absl::OkStatus();

@@ -72,7 +72,13 @@ class SliceStore {
   // Waits for earlier checkpoints, and then calls `capture` and captures all shards in one step.
   // `capture` may call ShardRows::set_state(). Returns ResourceExhausted if the disk is full; a
   // restart then finds this checkpoint or an earlier one. Any other error has stopped the node.
-  Task<absl::Status> write_checkpoint(absl::AnyInvocable<CheckpointState()> capture);
+  //
+  // With `save_shard_state`, which runs right before a shard is captured, the shards are captured
+  // one by one between interactive requests. Each can then be newer than the log position, so the
+  // replay must skip the records that it reflects. If a shard is added, removed, replaced, split or
+  // merged meanwhile, everything is captured again in one step.
+  Task<absl::Status> write_checkpoint(absl::AnyInvocable<CheckpointState()> capture,
+                                      Callback<ShardId> save_shard_state = nullptr);
   // The first half of a checkpoint. It frees the memory of the deltas, but a restart does not find
   // them. It costs less, because a manifest holds the state of every shard.
   Task<absl::Status> save_deltas() { return write_checkpoint(nullptr); }
@@ -96,6 +102,11 @@ class SliceStore {
   bool is_overloaded() const { return has_excess_unsaved_deltas() || get_backlog() >= 1; }
   bool has_excess_unsaved_deltas() const {
     return core_.usage.unsaved_bytes >= 4 * core_.limits.get_unsaved_limit_bytes();
+  }
+  // 0 when has_due_deltas() becomes true, and 1 when has_excess_unsaved_deltas() does.
+  double get_unsaved_delta_backlog() const {
+    return (compute_ratio(core_.usage.unsaved_bytes, core_.limits.get_unsaved_limit_bytes()) - 1) /
+           3;
   }
   // 0 while rewrites keep up, and 1 when they lag so far that the store is overloaded.
   double get_backlog() const { return core_.get_backlog(); }
@@ -126,7 +137,10 @@ class SliceStore {
  private:
   ShardRows& get_shard(ShardId id) const;
   ShardRows& add_shard(ShardImage image);
-  Task<absl::Status> save_checkpoint(std::optional<CheckpointState> state);
+  // Returns false, with only some shards in `manifest`, if the set of shards has changed.
+  Task<bool> capture_shards(Manifest& manifest, Callback<ShardId>& save_shard_state, bool is_paced);
+  Task<absl::Status> save_checkpoint(absl::AnyInvocable<CheckpointState()> capture,
+                                     Callback<ShardId> save_shard_state);
 
   StoreCore core_;
   SliceLoader loader_;
@@ -137,6 +151,7 @@ class SliceStore {
   // The manifest and the layout file are replaced after each scrub pass, because only a start reads
   // them, and would find damage to one copy too late.
   uint64_t saved_scrub_pass_count_ = 0;
+  uint64_t shard_set_version_ = 0;  // Rises when a shard is added, removed or replaced.
   bool is_checkpoint_running_ = false;
   std::deque<Callback<>> checkpoint_waiters_;
 };

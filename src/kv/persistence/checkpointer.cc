@@ -38,18 +38,32 @@ bool Checkpointer::is_pinning_log() const {
 
 // A restart holds the unreleased log in memory. The limit exceeds that at which a checkpoint
 // starts, so one is always running or due when it is reached.
-bool Checkpointer::is_log_too_long() const {
+size_t Checkpointer::get_max_log_bytes() const {
   const size_t interval_bytes = context_.options.checkpoint_log_size_bytes;
   const size_t max_bytes = std::clamp(context_.options.memory_bytes, 2 * interval_bytes,
                                       (2 * interval_bytes) + log_allowance_bytes);
-  return covered_size_bytes_ + logged_size_bytes_ > context_.get_reactor_share(max_bytes);
+  return context_.get_reactor_share(max_bytes);
+}
+
+// The running checkpoint stops yielding to requests when applying is halfway to a pause.
+double Checkpointer::compute_backlog() const {
+  if (is_awaited_ || !waiters_.empty() || context_.is_apply_paused) return 1;
+  const size_t max_bytes = get_max_log_bytes();
+  const size_t spare_log_bytes = max_bytes - std::min(covered_size_bytes_, max_bytes);
+  return 2 * std::max(slices::compute_ratio(logged_size_bytes_, spare_log_bytes),
+                      context_.slice_store.get_unsaved_delta_backlog());
+}
+
+void Checkpointer::update_backlog() {
+  context_.reactor.get_scheduler().set_backlog(WorkClass::Checkpoint, compute_backlog());
 }
 
 void Checkpointer::update_apply_pause() {
   const slices::SliceStore& store = context_.slice_store;
+  const bool is_log_too_long = covered_size_bytes_ + logged_size_bytes_ > get_max_log_bytes();
   // A replay releases no log. It must end on a full disk too, so that the node can serve reads.
   const bool awaits_checkpoint = context_.is_started()
-                                     ? store.has_excess_unsaved_deltas() || is_log_too_long()
+                                     ? store.has_excess_unsaved_deltas() || is_log_too_long
                                      : store.has_excess_unsaved_deltas() && !is_waiting_for_space_;
   // Without disk space no rewrite can end the backlog. The node then refuses new data, and the
   // removals that free the space must still apply.
@@ -73,6 +87,7 @@ void Checkpointer::on_changes(size_t logged_size_bytes) {
   if ((logged_size_bytes_ > 0 || context_.is_apply_paused) && !poll_timer_->is_scheduled()) {
     poll_timer_->schedule_after(poll_interval);
   }
+  if (is_writing_) update_backlog();
   if (is_writing_ || context_.is_offline) return;
   const slices::SliceStore& store = context_.slice_store;
   const MonotonicTime now = context_.reactor.get_time();
@@ -105,11 +120,15 @@ Task<std::vector<Replica*>> Checkpointer::replace_replicas(ReplicaReplacement re
 }
 
 Task<absl::Status> Checkpointer::save_replicas() {
-  return context_.slice_store.write_checkpoint([this] {
-    for (Replica* replica : replicas_.list_replicas()) replica->save_changes();
-    return slices::CheckpointState{context_.log.get_end_position(),
-                                   encode(replicas_.get_reactor_state())};
-  });
+  // The replay skips the records up to each replica's own log sequence.
+  return context_.slice_store.write_checkpoint(
+      [this] {
+        return slices::CheckpointState{context_.log.get_end_position(),
+                                       encode(replicas_.get_reactor_state())};
+      },
+      [this](ShardId shard) {
+        if (Replica* replica = replicas_.find_replica(shard)) replica->save_changes();
+      });
 }
 
 Task<> Checkpointer::save_and_stop() {
@@ -121,6 +140,7 @@ Task<> Checkpointer::save_and_stop() {
 }
 
 Task<> Checkpointer::write_until_saved(absl::AnyInvocable<Task<absl::Status>()> write) {
+  update_backlog();
   while (true) {
     const absl::Status status = co_await write();
     if (status.ok()) break;
@@ -145,6 +165,7 @@ Task<> Checkpointer::save_deltas() {
 Task<> Checkpointer::write_checkpoint() {
   is_writing_ = true;
   std::vector<Callback<>> waiters = std::exchange(waiters_, {});
+  is_awaited_ = !waiters.empty();
   due_time_ = MonotonicTime::max();
   timer_->cancel();
   covered_size_bytes_ = std::exchange(logged_size_bytes_, 0);
@@ -154,7 +175,7 @@ Task<> Checkpointer::write_checkpoint() {
   context_.log.release(context_.reactor, log_position);
   ++context_.statistics.checkpoint_count;
   for (Callback<>& on_done : waiters) on_done();
-  is_writing_ = false;
+  is_writing_ = is_awaited_ = false;
   covered_size_bytes_ = 0;
   on_changes(0);
 }

@@ -34,7 +34,9 @@ class Checkpointer {
   void schedule_checkpoint(MonotonicTime due_time);
   size_t draw_log_limit();
   bool is_pinning_log() const;
-  bool is_log_too_long() const;
+  size_t get_max_log_bytes() const;
+  double compute_backlog() const;
+  void update_backlog();
   void update_apply_pause();
   Task<> save_deltas();
   Task<> write_checkpoint();
@@ -49,6 +51,7 @@ class Checkpointer {
   MonotonicTime due_time_ = MonotonicTime::max();
   size_t log_limit_bytes_;
   bool is_writing_ = false;
+  bool is_awaited_ = false;            // The running checkpoint has waiters.
   bool is_waiting_for_space_ = false;  // The running write has failed on a full disk.
   size_t logged_size_bytes_ = 0;
   storage::LogPosition first_logged_position_ = 0;  // Of `logged_size_bytes_`, unless that is zero.
