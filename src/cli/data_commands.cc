@@ -110,6 +110,10 @@ absl::StatusOr<Report> run_import(const DataOptions& options) {
   if (import.paths.empty() && !options.aborts)
     return absl::InvalidArgumentError("FILE is required");
   import.partition = options.partition;
+  // Reading ahead would hold back the rows of a slow pipe.
+  if (import.max_rows_per_second == 0) {
+    import.format.thread_count = options.bulk_resources.get_thread_count();
+  }
   if (options.dry_run) {
     ASSIGN_OR_RETURN(const auto summary, bulk::import_edges(import, nullptr));
     return create_import_report(summary, fmt::format("Parsed {} valid rows", summary.row_count));

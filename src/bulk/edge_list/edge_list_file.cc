@@ -1,12 +1,15 @@
 #include "bulk/edge_list/edge_list_file.h"
 
 #include <algorithm>
+#include <deque>
 #include <filesystem>
+#include <future>
 #include <tuple>
 
 #include "bulk/edge_list/column_names.h"
 #include "bulk/edge_list/count_line_filter.h"
 #include "bulk/edge_list/layout_detector.h"
+#include "bulk/edge_list/recorded_rows.h"
 #include "bulk/edge_list/rounded_ids.h"
 
 namespace hivegraph::bulk {
@@ -106,7 +109,9 @@ absl::StatusOr<EdgeListFile> EdgeListFile::open(const std::string& path,
   EdgeListFile file;
   file.path_ = path;
   TableSample& sample = file.sample_;
-  ASSIGN_OR_RETURN(RowReader reader, RowReader::open(path));
+  file.thread_count_ = options.thread_count;
+  ASSIGN_OR_RETURN(BlockReader block_reader, BlockReader::open(path));
+  RowReader reader(block_reader.get_preview());
   ASSIGN_OR_RETURN(sample, sample_table(reader, options.quoting, options.delimiter));
   const auto create_error = [&](std::string_view message) {
     return reader.create_error(std::max<uint64_t>(sample.last_preamble_line, 1), message);
@@ -148,7 +153,8 @@ absl::StatusOr<EdgeListFile> EdgeListFile::open(const std::string& path,
           "advance; import a regular file, or pass {} to import every row",
           format_columns_option(file.layout_)));
     }
-    file.pipe_reader_ = std::move(reader);
+    file.pipe_reader_ = std::move(block_reader);
+    file.is_pipe_ = true;
   }
   sample.rows = std::vector{sample.rows.front()};
   return file;
@@ -195,7 +201,7 @@ bool EdgeListFile::conflicts_with(const EdgeListFile& other) const {
 
 absl::Status EdgeListFile::verify_content() {
   const bool is_matrix = sample_.format == FileFormat::MatrixMarket;
-  if (pipe_reader_ || (sample_.is_complete && !is_matrix)) return absl::OkStatus();
+  if (is_pipe_ || (sample_.is_complete && !is_matrix)) return absl::OkStatus();
   if (requires_all_rows() || layout_.unsigned_weight || is_matrix) {
     DiscardingHandler handler;
     return read_edges(handler);
@@ -209,19 +215,19 @@ absl::Status EdgeListFile::read_edges(EdgeListHandler& handler) {
     handler.handle_layout(fmt::format("{}: no rows", path_));
     return absl::OkStatus();
   }
-  ASSIGN_OR_RETURN(RowReader reader,
-                   pipe_reader_ ? *std::move(pipe_reader_) : RowReader::open(path_));
+  ASSIGN_OR_RETURN(BlockReader reader,
+                   is_pipe_ ? *std::move(pipe_reader_) : BlockReader::open(path_));
+  const TextBlock location{.file_name = reader.get_preview().file_name};
   handler.handle_layout(
-      fmt::format("{}: {}", reader.get_file_name(), describe_layout(layout_, sample_)));
-  reader.end_preview(sample_.dialect);
-  if (!could_start_with_counts_) return read_rows(reader, handler);
+      fmt::format("{}: {}", location.file_name, describe_layout(layout_, sample_)));
+  if (!could_start_with_counts_) return read_blocks(reader, handler);
   CountLineFilter filter(handler);
-  const absl::Status status = read_rows(reader, filter);
+  const absl::Status status = read_blocks(reader, filter);
   if (!filter.is_count_line()) {
     RETURN_IF_ERROR(status);
     return filter.pass_first_edge();
   }
-  const absl::Status error = reader.create_error(
+  const absl::Status error = location.create_error(
       sample_.rows.front().line_number,
       "could be the counts of the vertices and edges; delete the line, or pass --columns "
       "source=1,target=2 if it is an edge");
@@ -229,17 +235,95 @@ absl::Status EdgeListFile::read_edges(EdgeListHandler& handler) {
   return status;
 }
 
-absl::Status EdgeListFile::read_rows(RowReader& reader, EdgeListHandler& handler) {
+// The result of parsing a block as if it started at a row of the table, as nearly all do.
+struct EdgeListFile::ParsedBlock {
+  TextBlock block;
+  std::unique_ptr<RecordedRows> rows;  // Null if the block was not parsed.
+  ParseState state;
+  absl::Status status;
+};
+
+absl::Status EdgeListFile::read_blocks(BlockReader& reader, EdgeListHandler& handler) const {
+  std::deque<std::future<ParsedBlock>> parsed_blocks;
+  ParseState state;
+  while (true) {
+    absl::StatusOr<TextBlock> block = reader.read_block();
+    // The last block needs the state of all others, and a read error follows their rows.
+    const bool is_parallel = block.ok() && !block->is_last && thread_count_ > 1;
+    for (; parsed_blocks.size() > (is_parallel ? thread_count_ : 0); parsed_blocks.pop_front()) {
+      RETURN_IF_ERROR(handle_block(parsed_blocks.front().get(), state, handler));
+    }
+    RETURN_IF_ERROR(block.status());
+    if (is_parallel) {
+      parsed_blocks.push_back(
+          std::async(std::launch::async, &EdgeListFile::parse_ahead, this, *std::move(block)));
+      continue;
+    }
+    const bool is_last = block->is_last;
+    RETURN_IF_ERROR(handle_block({.block = *std::move(block)}, state, handler));
+    if (is_last) return absl::OkStatus();
+  }
+}
+
+EdgeListFile::ParsedBlock EdgeListFile::parse_ahead(TextBlock block) const {
+  ParsedBlock parsed{std::move(block), std::make_unique<RecordedRows>()};
+  parsed.status = parse_block(parsed.block, parsed.state, *parsed.rows);
+  if (!parsed.rows->is_complete()) parsed.rows.reset();
+  return parsed;
+}
+
+absl::Status EdgeListFile::handle_block(ParsedBlock parsed, ParseState& state,
+                                        EdgeListHandler& handler) const {
+  if (std::optional<TextBlock> block = std::exchange(state.unfinished_row, std::nullopt)) {
+    block->text += parsed.block.text;
+    block->is_last = parsed.block.is_last;
+    return parse_block(*block, state, handler);
+  }
+  if (!parsed.rows || state.is_after_dump_table) return parse_block(parsed.block, state, handler);
+  RETURN_IF_ERROR(parsed.rows->replay_rows(handler));
+  parsed.state.row_count += state.row_count;
+  if (const std::optional<size_t> size = state.min_last_field_size) {
+    parsed.state.min_last_field_size =
+        std::min(*size, parsed.state.min_last_field_size.value_or(SIZE_MAX));
+  }
+  state = std::move(parsed.state);
+  return parsed.status;
+}
+
+absl::Status EdgeListFile::parse_block(const TextBlock& block, ParseState& state,
+                                       EdgeListHandler& handler) const {
+  RowReader reader(block, sample_.dialect);
+  absl::Status status =
+      state.is_after_dump_table ? absl::OkStatus() : read_rows(reader, state, handler);
+  if (state.is_after_dump_table) status = check_absence_of_second_table(reader);
+  state.unfinished_row = reader.get_unfinished_row();
+  if (state.unfinished_row) return absl::OkStatus();
+  if (!status.ok() || !block.is_last || state.is_after_dump_table) return status;
+  if (state.row_count < layout_.min_row_count) {
+    return reader.create_error(
+        sample_.last_preamble_line,
+        fmt::format("the matrix declares {} entries but has {}, so it is truncated; pass {} to "
+                    "import those",
+                    layout_.min_row_count, state.row_count, format_columns_option(layout_)));
+  }
+  if (sample_.format != FileFormat::PostgresDump) return absl::OkStatus();
+  return reader.create_error(sample_.last_preamble_line,
+                             "COPY has no terminator, so the dump is truncated");
+}
+
+// Ends at the end of the block, or of a dump's table.
+absl::Status EdgeListFile::read_rows(RowReader& reader, ParseState& state,
+                                     EdgeListHandler& handler) const {
   const bool is_dump = sample_.format == FileFormat::PostgresDump;
-  uint64_t row_count = 0;
-  std::optional<size_t> min_last_field_size;
+  RowParser parser = *parser_;  // Each thread needs its own.
+  std::optional<size_t>& min_last_field_size = state.min_last_field_size;
   while (true) {
     ASSIGN_OR_RETURN(const Row& row, reader.read_row());
-    if (row.fields.empty()) break;
+    if (row.fields.empty()) return absl::OkStatus();
     if (row.line_number <= sample_.last_preamble_line) continue;
     EdgeRecord record;
-    const absl::Status status = parser_->parse_row(row.fields, record);
-    if (!row.is_comment) ++row_count;
+    const absl::Status status = parser.parse_row(row.fields, record);
+    if (!row.is_comment) ++state.row_count;
     if (row.is_comment) {
       if (!status.ok()) RETURN_IF_ERROR(check_comment(reader, row));
       // "#1,2" is a disabled row, but "#tag,1,2" could as well start with a text field.
@@ -259,21 +343,12 @@ absl::Status EdgeListFile::read_rows(RowReader& reader, EdgeListHandler& handler
       RETURN_IF_ERROR(check_absence_of_removal(reader, row));
       RETURN_IF_ERROR(handler.handle_edge(record));
     } else if (is_dump && is_copy_terminator(row.fields)) {
-      return check_absence_of_second_table(reader);
+      state.is_after_dump_table = true;
+      return absl::OkStatus();
     } else {
       RETURN_IF_ERROR(report_invalid_row(reader, row, status, handler));
     }
   }
-  if (row_count < layout_.min_row_count) {
-    return reader.create_error(
-        sample_.last_preamble_line,
-        fmt::format("the matrix declares {} entries but has {}, so it is truncated; pass {} to "
-                    "import those",
-                    layout_.min_row_count, row_count, format_columns_option(layout_)));
-  }
-  if (!is_dump) return absl::OkStatus();
-  return reader.create_error(sample_.last_preamble_line,
-                             "COPY has no terminator, so the dump is truncated");
 }
 
 // Editors save files without a final line ending, so such a row is valid unless it can have lost
@@ -284,7 +359,7 @@ bool EdgeListFile::could_be_truncated(const Row& row, size_t min_last_field_size
                                             layout_.base64_properties, layout_.text_properties});
   if (last_index != last_used_index) return last_index < last_used_index;
   return row.fields.back().size() < min_last_field_size ||
-         (sample_.format == FileFormat::Export && pipe_reader_);
+         (sample_.format == FileFormat::Export && is_pipe_);
 }
 
 // In concatenated files, a comment can start a table with another layout.

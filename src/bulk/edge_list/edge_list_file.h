@@ -34,9 +34,23 @@ class EdgeListFile {
   absl::Status read_edges(EdgeListHandler& handler);
 
  private:
+  // What the parsing of a block depends on, and contributes to.
+  struct ParseState {
+    uint64_t row_count = 0;
+    std::optional<size_t> min_last_field_size;
+    bool is_after_dump_table = false;
+    std::optional<TextBlock> unfinished_row;  // It continues in the next block.
+  };
+  struct ParsedBlock;
+
   absl::Status determine_layout(const EdgeListOptions& options);
   bool requires_all_rows() const;
-  absl::Status read_rows(RowReader& reader, EdgeListHandler& handler);
+  absl::Status read_blocks(BlockReader& reader, EdgeListHandler& handler) const;
+  ParsedBlock parse_ahead(TextBlock block) const;
+  absl::Status handle_block(ParsedBlock parsed, ParseState& state, EdgeListHandler& handler) const;
+  absl::Status parse_block(const TextBlock& block, ParseState& state,
+                           EdgeListHandler& handler) const;
+  absl::Status read_rows(RowReader& reader, ParseState& state, EdgeListHandler& handler) const;
   bool could_be_truncated(const Row& row, size_t min_last_field_size) const;
   absl::Status check_comment(const RowReader& reader, const Row& row) const;
   absl::Status check_absence_of_removal(const RowReader& reader, const Row& row) const;
@@ -45,7 +59,9 @@ class EdgeListFile {
                                   const absl::Status& error, EdgeListHandler& handler) const;
 
   std::string path_;
-  std::optional<RowReader> pipe_reader_;
+  size_t thread_count_ = 1;
+  std::optional<BlockReader> pipe_reader_;
+  bool is_pipe_ = false;
   TableSample sample_;  // Keeps only its first row after open().
   ColumnLayout layout_;
   std::map<std::string, std::string> labels_;

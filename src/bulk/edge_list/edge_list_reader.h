@@ -19,6 +19,7 @@ struct EdgeListOptions {
   std::optional<Quoting> quoting;
   std::optional<char> delimiter;
   bool allow_rounded_ids = false;
+  size_t thread_count = 1;  // That parse. The handler is called in order on the calling thread.
 };
 
 class EdgeListHandler {

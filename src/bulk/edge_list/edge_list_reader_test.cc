@@ -52,9 +52,19 @@ class EdgeListReaderTest : public testing::Test {
  protected:
   ~EdgeListReaderTest() override { std::filesystem::remove(path_); }
 
-  ReadResult read_file(EdgeListOptions options = {}) const {
+  ReadResult read_file(const EdgeListOptions& options = {}) const {
+    ReadResult result = read_with_threads(options, 1);
+    const ReadResult parallel_result = read_with_threads(options, 3);
+    EXPECT_TRUE(parallel_result.edges == result.edges);
+    EXPECT_TRUE(parallel_result.properties == result.properties);
+    EXPECT_TRUE(parallel_result.errors == result.errors);
+    return result;
+  }
+
+  ReadResult read_with_threads(EdgeListOptions options, size_t thread_count) const {
     ReadResult result;
     options.edge_type = "follow";
+    options.thread_count = thread_count;
     const absl::Status status = read_edge_lists({path_}, options, result);
     if (!status.ok()) result.errors.emplace_back(status.message());
     return result;
@@ -654,6 +664,59 @@ TEST_F(EdgeListReaderTest, ReadsGzipLargerThanBufferAndDetectsTruncation) {
 
   std::filesystem::resize_file(path_, std::filesystem::file_size(path_) - 1);
   EXPECT_THAT(read_file().errors, ElementsAre(HasSubstr("truncated or damaged")));
+}
+
+TEST_F(EdgeListReaderTest, ReadsQuotedLinesThatCrossBlocksAndNamesTheLinesOfInvalidRows) {
+  ReadResult expected;
+  std::string text = "source,target,text\n";
+  uint64_t line_number = 2;
+  std::mt19937 random(1);
+  for (uint64_t index = 0; text.size() < 6 * mebibyte; ++index) {
+    if (index % 2000 == 1999) {
+      text += "1,x,y\n";
+      expected.errors.push_back(fmt::format("{}:{}: target must be", path_, line_number++));
+    }
+    // A thread that starts inside such a field would take its lines for rows.
+    const size_t inner_line_count = text.size() < 4 * mebibyte ? random() % 40 : 0;
+    const std::string properties = repeat_row("7,{},b\n", inner_line_count) + "a";
+    text += fmt::format("{},5,\"{}\"\n", index, properties);
+    line_number += inner_line_count + 1;
+    expected.edges.push_back({index, 5});
+    expected.properties.push_back(properties);
+  }
+  const ReadResult result =
+      read_text(text, {.columns = {"source", "target", "text"}, .quoting = Quoting::Double});
+  EXPECT_TRUE(result.edges == expected.edges);
+  EXPECT_TRUE(result.properties == expected.properties);
+  ASSERT_EQ(result.errors.size(), expected.errors.size());
+  for (size_t index = 0; index < result.errors.size(); ++index) {
+    EXPECT_THAT(result.errors[index], testing::StartsWith(expected.errors[index]));
+  }
+}
+
+TEST_F(EdgeListReaderTest, ReportsEveryInvalidRowOfBlocksThatHaveManyOfThem) {
+  const ReadResult result = read_text(repeat_row("{},1\n", 2000) + repeat_row("{},x\n", 20'000) +
+                                      repeat_row("{},2\n", 300'000));
+  EXPECT_EQ(result.edges.size(), 302'000);
+  ASSERT_EQ(result.errors.size(), 20'000);
+  EXPECT_THAT(result.errors.back(), HasSubstr(":22000: target"));
+}
+
+TEST_F(EdgeListReaderTest, EndsTheTableOfADumpInAnyBlock) {
+  const std::string table =
+      "COPY public.follows (source, target) FROM stdin;\n" + repeat_row("{}\t1\n", 300'000);
+  const std::string trailer = "\\.\n" + repeat_row("{}\t2\n", 300'000);
+  EXPECT_EQ(read_edges(table + trailer).size(), 300'000);
+  EXPECT_THAT(read_text(table + trailer + table).errors,
+              ElementsAre(HasSubstr(":600003: the dump has a second table")));
+  EXPECT_THAT(read_text(table).errors, ElementsAre(HasSubstr("the dump is truncated")));
+}
+
+TEST_F(EdgeListReaderTest, ComparesAnUnterminatedRowWithThoseOfEarlierBlocks) {
+  const std::string rows = repeat_row("{},5000\n", 300'000);
+  EXPECT_EQ(read_edges("9,7\n" + rows + "9,50").size(), 300'002);
+  EXPECT_THAT(read_text(rows + "9,50").errors,
+              ElementsAre(HasSubstr(":300001: the file could be")));
 }
 
 TEST_F(EdgeListReaderTest, NamesTheFileInEveryErrorForRandomInput) {

@@ -4,16 +4,12 @@
 
 #include <algorithm>
 #include <array>
-#include <cstring>
 
-#include "base/types.h"
 #include "bulk/edge_list/field.h"
-#include "bulk/edge_list/unsupported_formats.h"
 
 namespace hivegraph::bulk {
 namespace {
 
-constexpr size_t max_row_size_bytes = mebibyte;
 constexpr size_t not_found = std::string_view::npos;
 constexpr std::string_view byte_order_mark = "\xEF\xBB\xBF";
 
@@ -74,11 +70,6 @@ std::string_view trim_carriage_returns(std::string_view text) {
   return text;
 }
 
-// An editor can append a line feed to a file whose lines end with carriage returns.
-std::string_view trim_final_line_feeds(std::string_view text) {
-  return text.substr(0, text.find_last_not_of('\n') + 1);
-}
-
 bool has_quotes(Quoting quoting) {
   return quoting == Quoting::Double || quoting == Quoting::Backslash;
 }
@@ -97,40 +88,20 @@ void append_unescaped(char character, std::string& text) {
 
 }  // namespace
 
-RowReader::RowReader(InputFile file) : file_(std::move(file)), buffer_(max_row_size_bytes) {}
-
-absl::StatusOr<RowReader> RowReader::open(const std::string& path) {
-  ASSIGN_OR_RETURN(InputFile file, InputFile::open(path));
-  RowReader reader(std::move(file));
-  RETURN_IF_ERROR(reader.fill_buffer());
-  reader.preview_ = reader.unread_;
-  if (const auto description = describe_unsupported_format(reader.preview_)) {
-    return reader.create_error(1, *description);
-  }
-  const std::string_view text =
-      reader.is_file_exhausted_ ? trim_final_line_feeds(reader.preview_) : reader.preview_;
-  if (text.find('\n') == not_found) reader.line_terminator_ = '\r';
-  return reader;
-}
-
 void RowReader::restart_preview(const Dialect& dialect) {
-  HIVEGRAPH_CHECK(is_previewing_, "the preview of {} has ended", get_file_name());
+  is_previewing_ = true;
   dialect_ = dialect;
   padded_columns_.clear();
-  unread_ = preview_;
-  line_number_ = 0;
-}
-
-void RowReader::end_preview(const Dialect& dialect) {
-  restart_preview(dialect);
-  is_previewing_ = false;
+  unread_ = block_.text;
+  line_number_ = block_.preceding_line_count;
 }
 
 absl::StatusOr<Row> RowReader::read_row() {
   fields_.clear();
   Row row;
   while (fields_.empty()) {
-    ASSIGN_OR_RETURN(std::optional<std::string_view> line, read_line());
+    row_text_ = unread_;
+    std::optional<std::string_view> line = read_line();
     if (!line) return Row{};
     row = {.line_number = line_number_};
     // Almost every line starts with a digit, and needs none of these checks.
@@ -158,31 +129,9 @@ absl::StatusOr<Row> RowReader::read_row() {
   return row;
 }
 
-absl::Status RowReader::create_error(uint64_t line_number, std::string_view message) const {
-  return absl::InvalidArgumentError(
-      fmt::format("{}:{}: {}", get_file_name(), line_number, message));
-}
-
-absl::Status RowReader::fill_buffer() {
-  if (unread_.size() == buffer_.size()) {
-    return create_error(line_number_ + 1,
-                        fmt::format("line is longer than {} bytes", buffer_.size()));
-  }
-  if (!unread_.empty()) std::memmove(buffer_.data(), unread_.data(), unread_.size());
-  ASSIGN_OR_RETURN(const size_t read_size, file_.read(std::span(buffer_).subspan(unread_.size())));
-  unread_ = {buffer_.data(), unread_.size() + read_size};
-  is_file_exhausted_ = unread_.size() < buffer_.size();
-  return absl::OkStatus();
-}
-
-absl::StatusOr<std::optional<std::string_view>> RowReader::read_line() {
-  size_t line_size = unread_.find(line_terminator_);
-  while (line_size == not_found && !is_file_exhausted_) {
-    if (is_previewing_) return std::nullopt;
-    RETURN_IF_ERROR(fill_buffer());
-    line_size = unread_.find(line_terminator_);
-  }
-  if (unread_.empty()) return std::nullopt;
+std::optional<std::string_view> RowReader::read_line() {
+  const size_t line_size = unread_.find(block_.line_terminator);
+  if (unread_.empty() || (line_size == not_found && !block_.is_last)) return std::nullopt;
   const std::string_view line = unread_.substr(0, line_size);
   unread_.remove_prefix(std::min(line.size() + 1, unread_.size()));
   ++line_number_;
@@ -264,7 +213,7 @@ absl::Status RowReader::decode_field(std::string_view& line, DecodedField& field
     }
     const bool is_escape = has_escapes(dialect_.quoting) && line.starts_with('\\');
     if (line.empty() || (is_escape && line.size() == 1)) {
-      field.text += line_terminator_;
+      field.text += block_.line_terminator;
       ASSIGN_OR_RETURN(line, read_continuation_line(!is_escape));
     } else if (is_escape || (field.is_quoted && line.starts_with("\"\""))) {
       append_unescaped(line[1], field.text);
@@ -298,8 +247,12 @@ bool RowReader::resembles_row(std::string_view line) {
 
 absl::StatusOr<std::string_view> RowReader::read_continuation_line(bool is_quoted) {
   const bool follows_row = is_quoted && dialect_.is_quoting_assumed && resembles_row(current_line_);
-  ASSIGN_OR_RETURN(const std::optional<std::string_view> line, read_line());
-  if (!line && !is_file_exhausted_) return absl::OutOfRangeError("the preview ends inside a row");
+  const std::optional<std::string_view> line = read_line();
+  if (!line && !block_.is_last) {
+    unfinished_row_ = {block_.file_name, std::string(row_text_), row_line_number_ - 1,
+                       block_.line_terminator};
+    return absl::OutOfRangeError("the block ends inside a row");
+  }
   if (line) row_size_bytes_ += line->size() + 1;
   if (!line || row_size_bytes_ > max_row_size_bytes) {
     return create_error(row_line_number_, is_quoted

@@ -1,4 +1,4 @@
-// Splits a delimited text file into rows of fields, in bounded memory.
+// Splits a block of delimited text into rows of fields.
 #pragma once
 
 #include <cstdint>
@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "base/status.h"
-#include "bulk/input_file.h"
+#include "bulk/edge_list/block_reader.h"
 
 namespace hivegraph::bulk {
 
@@ -37,37 +37,40 @@ struct Dialect {
 // Valid until the next call to its reader.
 struct Row {
   uint64_t line_number = 0;
-  std::span<const std::string_view> fields;  // Unquoted and trimmed. Empty at the end of the file.
+  std::span<const std::string_view> fields;  // Unquoted and trimmed. Empty at the end of the block.
   bool is_comment = false;                   // `fields` exclude the comment marker.
   bool has_terminator = true;
 };
 
-// Skips lines that hold only delimiters or a table rule.
-//
-// A new reader is in preview mode: it ends after the first mebibyte, and can be restarted with
-// another dialect. That lets a caller detect the format of a pipe.
+// Skips lines that hold only delimiters or a table rule, and an unterminated line unless the block
+// is the last.
 class RowReader {
  public:
-  static absl::StatusOr<RowReader> open(const std::string& path);
+  // `block` must outlive the reader, and start at the start of a row.
+  explicit RowReader(const TextBlock& block, const Dialect& dialect = {})
+      : block_(block),
+        unread_(block.text),
+        dialect_(dialect),
+        line_number_(block.preceding_line_count) {}
 
-  const std::string& get_file_name() const { return file_.get_name(); }
+  const std::string& get_file_name() const { return block_.file_name; }
+  std::string_view get_text() const { return block_.text; }
+  bool is_last_block() const { return block_.is_last; }
 
-  // These three require preview mode.
-  std::string_view get_preview() const { return preview_; }
-  bool is_preview_complete() const { return is_file_exhausted_; }
+  // Returns to the first line, to try another dialect.
+  void restart_preview(const Dialect& dialect);
   // The columns in which a number followed a space, since the last restart.
   const std::set<size_t>& get_padded_columns() const { return padded_columns_; }
 
-  // Both return to the first line, and require preview mode.
-  void restart_preview(const Dialect& dialect);
-  void end_preview(const Dialect& dialect);
-
-  // Errors name the file and the line. Only a preview can continue after one. A preview that ends
-  // inside a row returns OutOfRange.
+  // Errors name the file and the line, and reading can continue after one. Returns OutOfRange if
+  // the row continues in the next block.
   absl::StatusOr<Row> read_row();
+  // The lines of that row, or nullopt.
+  const std::optional<TextBlock>& get_unfinished_row() const { return unfinished_row_; }
 
-  // Returns an InvalidArgument error that starts with the file and `line_number`.
-  absl::Status create_error(uint64_t line_number, std::string_view message) const;
+  absl::Status create_error(uint64_t line_number, std::string_view message) const {
+    return block_.create_error(line_number, message);
+  }
 
  private:
   struct DecodedField {
@@ -75,10 +78,7 @@ class RowReader {
     bool is_quoted = false;
   };
 
-  explicit RowReader(InputFile file);
-
-  absl::Status fill_buffer();
-  absl::StatusOr<std::optional<std::string_view>> read_line();
+  std::optional<std::string_view> read_line();
   size_t get_delimiter_size() const { return dialect_.delimiter == double_colon_delimiter ? 2 : 1; }
   size_t find_delimiter(std::string_view text) const;
   bool starts_with_delimiter(std::string_view text) const;
@@ -93,18 +93,16 @@ class RowReader {
   absl::Status decode_field(std::string_view& line, DecodedField& field);
   absl::StatusOr<std::string_view> read_continuation_line(bool is_quoted);
 
-  InputFile file_;
-  std::vector<char> buffer_;
-  std::string_view preview_;
+  const TextBlock& block_;
   std::string_view unread_;
-  bool is_previewing_ = true;
-  bool is_file_exhausted_ = false;
+  bool is_previewing_ = false;
   bool is_line_terminated_ = true;
-  char line_terminator_ = '\n';
   Dialect dialect_;
   std::set<size_t> padded_columns_;
   uint64_t line_number_ = 0;
   uint64_t row_line_number_ = 0;  // The first line of the row that is being decoded.
+  std::string_view row_text_;     // From the start of that line to the end of the block.
+  std::optional<TextBlock> unfinished_row_;
   size_t row_size_bytes_ = 0;
   std::string_view current_line_;
   std::vector<std::string_view> fields_;

@@ -33,7 +33,7 @@ Preview read_preview(RowReader& reader, const Dialect& dialect, uint64_t first_l
   for (size_t row_count = 0; row_count < max_sample_row_count;) {
     const absl::StatusOr<Row> row = reader.read_row();
     if (absl::IsOutOfRange(row.status()) || (row.ok() && row->fields.empty())) {
-      preview.is_complete = reader.is_preview_complete();
+      preview.is_complete = reader.is_last_block();
       break;
     }
     if (!row.ok()) {
@@ -143,7 +143,7 @@ Preview detect_dialect(RowReader& reader, std::optional<Quoting> quoting,
     return detect_delimiter(reader, {.quoting = *quoting, .is_quoting_assumed = false}, delimiters);
   }
   Preview preview = detect_delimiter(reader, {}, delimiters);
-  if (preview.status.ok() || reader.get_preview().find("\\\"") == std::string_view::npos) {
+  if (preview.status.ok() || reader.get_text().find("\\\"") == std::string_view::npos) {
     return preview;
   }
   Preview escaped_preview = detect_delimiter(reader, {.quoting = Quoting::Backslash}, delimiters);
@@ -180,8 +180,7 @@ bool is_konect_word(std::string_view word) {
 }
 
 FileFormat detect_format(const RowReader& reader, const Rows& rows) {
-  if (reader.get_preview().starts_with("source,target,time,properties\n"))
-    return FileFormat::Export;
+  if (reader.get_text().starts_with("source,target,time,properties\n")) return FileFormat::Export;
   for (const SampleRow& row : rows) {
     if (!row.is_comment) break;
     if (const FileFormat format = parse_banner(row); format != FileFormat::Unknown) return format;
@@ -289,7 +288,7 @@ TableSample create_sample(const Preview& preview, FileFormat format) {
 }
 
 std::optional<TableSample> sample_postgres_dump(RowReader& reader) {
-  const std::string_view text = reader.get_preview();
+  const std::string_view text = reader.get_text();
   const size_t names_end = text.find(") FROM stdin;");
   if (names_end == std::string_view::npos) return std::nullopt;
   const auto line_number =
