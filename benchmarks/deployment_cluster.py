@@ -36,6 +36,7 @@ class Cluster:
     base_port: int
     config_text: str
     environment: dict[str, str] = field(default_factory=dict)  # Added to that of the nodes.
+    domain_count: int = 0  # Zero makes each node a failure domain.
 
     @property
     def ports(self) -> range:
@@ -45,11 +46,18 @@ class Cluster:
     def addresses(self) -> list[str]:
         return [f"{HOST}:{port}" for port in self.ports]
 
+    def list_last_domain(self) -> range:
+        """Returns the indexes of the nodes in the failure domain of the last node."""
+        node_count = self.layout.node_count
+        return range(node_count - 1, -1, -(self.domain_count or node_count))
+
     def start_nodes(self, memory_mib: int) -> None:
         """Starts the nodes that are not running, and waits until every shard is available."""
         config_path = self.directory / "server.toml"
         config_path.write_text(self.config_text)
         arguments = [f"--memory-mib={memory_mib}", f"--config={config_path}"]
+        if self.domain_count:
+            arguments.append(f"--failure-domains={self.domain_count}")
         start_nodes(
             self.binary, self.layout, self.directory, self.base_port, arguments, self.environment
         )

@@ -1,31 +1,26 @@
 """The measurements of the deployment benchmark: steady load, faults, scans and shard count."""
 
 import json
-import math
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from functools import partial
-from typing import Any
 
 from deployment import REPLICA_COUNT, fetch_text
 from deployment_cluster import Cluster
 from deployment_driver import SATURATE_FLAG, Driver
 from deployment_events import (
     POLL_INTERVAL_SECONDS,
+    measure_absent_domain,
+    measure_absent_node,
+    measure_cold_start,
     measure_growth,
     measure_rebuild,
-    measure_recovery,
     measure_slow_cpu,
     measure_slow_reads,
 )
 from deployment_overload import measure_noisy_clients, measure_overload
 from deployment_report import Measurement, decode_latency
-from evict_page_cache import evict_files
-from timeline import LATENCY_TARGET_MS, compute_worst_p99_ms
 
-COLD_WINDOW_SECONDS = 5
-COLD_TARGET_SECONDS = 30
 FEW_REPLICAS_PER_REACTOR = 8
 MANY_REPLICAS_PER_REACTOR = 500
 SPLIT_THREAD_COUNT = 32
@@ -47,36 +42,6 @@ def measure_saturation(driver: Driver) -> Measurement:
     report = driver.run_workload(driver.options.duration, SATURATE_FLAG)
     rate = report["runs"][-1]["throughput"]
     return Measurement(report, {"saturation_per_core": rate / driver.core_count})
-
-
-def print_timeline(seconds: Sequence[Any]) -> None:
-    print("p99 ms of each second:", *(f"{compute_worst_p99_ms([item]):.0f}" for item in seconds))
-
-
-def measure_cold_start(driver: Driver, cluster: Cluster) -> Measurement:
-    """Times count from the start of the processes."""
-    cluster.kill_nodes(range(cluster.layout.node_count))
-    evict_files(cluster.directory)
-    start_time = time.time()
-    cluster.start_nodes(driver.options.memory_mib)
-    serving_seconds = time.time() - start_time
-    report = driver.run_workload(driver.options.duration, "--warmup=0")
-    run = report["runs"][-1]
-    seconds = run["timeline"]
-    print_timeline(seconds)
-    delay_seconds = run["start_unix_seconds"] - start_time
-    warm_seconds = delay_seconds
-    for index in range(0, len(seconds), COLD_WINDOW_SECONDS):
-        end_index = index + COLD_WINDOW_SECONDS
-        if compute_worst_p99_ms(seconds[index:end_index]) >= LATENCY_TARGET_MS:
-            warm_seconds = delay_seconds + end_index if end_index < len(seconds) else math.inf
-    target_index = max(0, int(COLD_TARGET_SECONDS - delay_seconds))
-    figures = {
-        "serving_seconds": serving_seconds,
-        f"p99_ms_after_{COLD_TARGET_SECONDS}_seconds": compute_worst_p99_ms(seconds[target_index:]),
-        "seconds_until_latency_target": warm_seconds,
-    }
-    return Measurement(report, figures)
 
 
 def measure_hub_scan(driver: Driver, _cluster: Cluster) -> Measurement:
@@ -125,8 +90,8 @@ STEADY_MODES = {
 # `verify` checks the graph after these.
 EVENT_MODES: dict[str, Callable[[Driver, Cluster], Measurement]] = {
     "cold-start": measure_cold_start,
-    "absent-node": partial(measure_recovery, down_seconds=50),
-    "absent-domain": partial(measure_recovery, down_seconds=300),
+    "absent-node": measure_absent_node,
+    "absent-domain": measure_absent_domain,
     "rebuild": measure_rebuild,
     "slow-reads": measure_slow_reads,
     "slow-cpu": measure_slow_cpu,

@@ -42,7 +42,13 @@ class HivegraphStore:
         self._options = options
         environment = build_slow_read_library(directory) if options.mode == "slow-reads" else {}
         self._cluster = Cluster(
-            options.server_binary, layout, directory, options.base_port, text, environment
+            options.server_binary,
+            layout,
+            directory,
+            options.base_port,
+            text,
+            environment,
+            options.failure_domains,
         )
 
     def start_servers(self, node_memory_mib: int) -> Deployment:

@@ -12,12 +12,18 @@ from functools import partial
 
 import network_probe
 from deployment import REPLICA_COUNT, fetch_info, run_pinned, wait_until_listening
-from deployment_modes import print_timeline, split_largest_shards
+from deployment_modes import split_largest_shards
 from deployment_report import Figures
 from graph_samples import create_client, find_hub, sample_vertices
 from measurement import create_data_directory
 from network_testbed import SATURATION_PIPELINE_DEPTH, Testbed, summarize_run
-from timeline import DRIVER_STARTUP_SECONDS, LATENCY_TARGET_MS, compute_worst_p99_ms, sleep_until
+from timeline import (
+    DRIVER_STARTUP_SECONDS,
+    LATENCY_TARGET_MS,
+    compute_worst_p99_ms,
+    print_timeline,
+    sleep_until,
+)
 from zones import create_zones, start_zoned_cluster
 
 # The targets' rates are for this many server cores, and are scaled to the actual number.

@@ -11,8 +11,8 @@ from pathlib import Path
 
 from deployment import REPLICA_COUNT, Layout, plan_layout
 from deployment_driver import Driver, get_graph_arguments
-from deployment_events import SLOW_NODE_TARGET_SECONDS
-from deployment_modes import COLD_TARGET_SECONDS, SCENARIO_MODES, STEADY_MODES
+from deployment_events import COLD_TARGET_SECONDS, SLOW_NODE_TARGET_SECONDS
+from deployment_modes import SCENARIO_MODES, STEADY_MODES
 from deployment_report import (
     Figures,
     Measurement,
@@ -34,14 +34,15 @@ CLUSTER_MEMORY_MIB = 4 * 1536
 MIN_NODE_MEMORY_MIB = 128
 BYTES_PER_EDGE = 32
 MEAN_PROPERTY_BYTES_PER_EDGE = (50 + 500) / 2 / 3
+EVENT_CLUSTER = {"nodes": 6, "failure_domains": 3, "rate_per_core": 35_000}
 MODE_DEFAULTS = {
-    "cold-start": {"duration": 90},
-    "absent-node": {"duration": 130},
-    "absent-domain": {"duration": 130, "nodes": 3},  # Each node is a failure domain.
-    "rebuild": {"duration": 130},
-    "slow-reads": {"duration": 40},
-    "slow-cpu": {"duration": 40},
-    "grow": {"duration": 180, "added_nodes": 2},
+    "cold-start": EVENT_CLUSTER | {"duration": 60},
+    "absent-node": EVENT_CLUSTER | {"duration": 60, "down_duration": 50},
+    "absent-domain": EVENT_CLUSTER | {"duration": 130, "down_duration": 300},
+    "rebuild": EVENT_CLUSTER | {"duration": 60, "down_duration": 5},
+    "slow-reads": EVENT_CLUSTER | {"duration": 40},
+    "slow-cpu": EVENT_CLUSTER | {"duration": 40},
+    "grow": EVENT_CLUSTER | {"duration": 180, "added_nodes": 3},
     "overload": {"duration": 8},
     "noisy-clients": {"duration": 10},
     "many-shards": {
@@ -73,7 +74,9 @@ def parse_options() -> argparse.Namespace:
     add("--load-memory-mib", type=int, help="per node during the import (default: the same)")
     add("--nodes", type=int, default=4)
     add("--cores-per-node", type=int, default=2)
-    add("--added-nodes", type=int, default=0, help="in --mode grow (default 2)")
+    add("--failure-domains", type=int, default=0, help="default: 3 in events, else one per node")
+    add("--added-nodes", type=int, default=0, help="in --mode grow (default 3)")
+    add("--down-duration", type=int, help="seconds until killed nodes start again")
     add("--fault-duration", type=int, default=45, help="seconds that a node is slow (default 45)")
     add("--read-latency-ms", type=float, default=2, help="added to slow reads (default 2)")
     add("--reads-per-core", type=float, default=500, help="slow reads per second (default 500)")
@@ -134,7 +137,11 @@ def get_data_bytes(options: argparse.Namespace) -> float:
 def describe_data(options: argparse.Namespace) -> dict[str, object]:
     """Returns what a reused data directory must have in common with this run."""
     nodes = options.nodes if options.store == "hivegraph" else [options.store, options.peer_shards]
-    return {"graph": get_graph_arguments(options), "nodes": nodes}
+    return {
+        "graph": get_graph_arguments(options),
+        "nodes": nodes,
+        "failure_domains": options.failure_domains,
+    }
 
 
 def read_load_figures(options: argparse.Namespace, directory: Path) -> Figures | None:
@@ -146,8 +153,8 @@ def read_load_figures(options: argparse.Namespace, directory: Path) -> Figures |
         return None
     record = json.loads(path.read_text())
     for name, expected in describe_data(options).items():
-        if record[name] != expected:
-            raise SystemExit(f"--data-dir {directory} has {name} {record[name]}, not {expected}")
+        if (actual := record.get(name, 0)) != expected:
+            raise SystemExit(f"--data-dir {directory} has {name} {actual}, not {expected}")
     return dict(record["figures"])
 
 

@@ -48,3 +48,7 @@ def compute_failed_percent(seconds: Sequence[Any]) -> float:
         second[kind]["count"] for second in seconds for kind in OPERATION_KINDS
     )
     return 100 * count_failures(seconds) / operation_count
+
+
+def print_timeline(seconds: Sequence[Any]) -> None:
+    print("p99 ms of each second:", *(f"{compute_worst_p99_ms([item]):.0f}" for item in seconds))

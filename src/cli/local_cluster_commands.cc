@@ -35,6 +35,7 @@ struct LocalClusterOptions {
   size_t thread_count = 0;
   size_t memory_mib = 0;
   uint32_t replica_count = 0;
+  size_t domain_count = 0;  // Zero makes each node a failure domain.
   std::string config_path;
   bool pins_cpus = false;
   size_t first_cpu_index = 0;
@@ -45,6 +46,10 @@ struct LocalClusterOptions {
   }
   std::string get_address(size_t node_index, Port port = Port::Client) const {
     return fmt::format("127.0.0.1:{}", get_port(node_index, port));
+  }
+  std::string get_failure_domain(size_t node_index) const {
+    return domain_count == 0 ? fmt::format("node{}", node_index)
+                             : fmt::format("domain{}", node_index % domain_count);
   }
   client::ClientOptions get_client_options(size_t node_index) const {
     return {.addresses = {get_address(node_index)}, .reply_timeout = 120s};
@@ -68,6 +73,7 @@ void visit_saved_options(LocalClusterOptions& options, auto visit) {
   visit("base-port", options.base_port);
   visit("threads", options.thread_count);
   visit("memory-mib", options.memory_mib);
+  visit("failure-domains", options.domain_count);
   visit("config", options.config_path);
   visit("pin-cpus", options.pins_cpus);
   visit("first-cpu", options.first_cpu_index);
@@ -113,6 +119,11 @@ absl::Status resolve_options(LocalClusterOptions& options) {
         "--nodes must be at least --replicas {} and the {} nodes that {} already has, got {}",
         options.replica_count, existing_count, options.directory, options.node_count));
   }
+  if (options.domain_count != 0 && options.domain_count < options.replica_count) {
+    return absl::InvalidArgumentError(
+        fmt::format("--failure-domains must be at least --replicas {}, got {}",
+                    options.replica_count, options.domain_count));
+  }
   if (options.get_port(options.node_count - 1, Port::Http) > UINT16_MAX) {
     return absl::InvalidArgumentError(fmt::format(
         "--base-port {} leaves no room for the peer and HTTP ports", options.base_port));
@@ -138,7 +149,7 @@ absl::Status start_node(const LocalClusterOptions& options, size_t index) {
   std::vector<std::string> arguments = {"--listen=" + options.get_address(index),
                                         "--peer-listen=" + options.get_address(index, Port::Peer),
                                         "--http-listen=" + options.get_address(index, Port::Http),
-                                        fmt::format("--failure-domain=node{}", index),
+                                        "--failure-domain=" + options.get_failure_domain(index),
                                         fmt::format("--threads={}", options.thread_count),
                                         fmt::format("--memory-mib={}", options.memory_mib)};
   constexpr size_t max_join_count = 9;
@@ -298,6 +309,9 @@ void add_local_cluster_commands(CLI::App& app) {
       ->check(CLI::PositiveNumber);
   up.add_option("--replicas", options->replica_count, "Of a new cluster (default: 3 if possible)")
       ->check(CLI::IsMember({1, 3, 5}));
+  up.add_option("--failure-domains", options->domain_count,
+                "Number of domains, assigned to the nodes in rotation (default: one per node)")
+      ->check(CLI::Range(size_t{1}, max_local_node_count));
   up.add_option("--config", options->config_path, "TOML file of tuning options for every node")
       ->check(CLI::ExistingFile);
   auto* pin = up.add_flag("--pin-cpus,!--no-pin-cpus", options->pins_cpus,

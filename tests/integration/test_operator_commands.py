@@ -10,8 +10,8 @@ from harness import HOST, reserve_port, run_hivegraph, run_program, scan_list, w
 
 @pytest.fixture
 def base_port():
-    """A port with which all nine ports of a local cluster of three nodes are free."""
-    offsets = tuple(group + index for group in (0, 100, 200) for index in range(3))
+    """A port with which all ports of a local cluster of up to four nodes are free."""
+    offsets = tuple(group + index for group in (0, 100, 200) for index in range(4))
     with reserve_port(offsets) as port:
         yield port
 
@@ -66,6 +66,17 @@ def test_local_cluster_restarts_a_node_with_its_earlier_options(cluster_director
     stop_local_cluster(cluster_directory)
     run_hivegraph("cluster", "up", "--dir", cluster_directory)
     assert {"--memory-mib=200", f"--listen={HOST}:{base_port + 1}"} <= set(read_arguments())
+
+
+def test_local_cluster_assigns_failure_domains_in_rotation(cluster_directory, base_port):
+    refusal = start_local_cluster(cluster_directory, base_port, "--failure-domains", 2, check=False)
+    assert "--failure-domains must be at least --replicas 3, got 2" in refusal.stderr
+
+    start_local_cluster(cluster_directory, base_port, "--nodes", 4, "--failure-domains", 3)
+
+    status = json.loads(redis.Redis(HOST, base_port).execute_command("ADMIN.STATUS"))
+    nodes = sorted(status["nodes"], key=lambda node: node["address"])
+    assert [node["failure_domain"] for node in nodes] == [f"domain{i}" for i in (0, 1, 2, 0)]
 
 
 def test_init_is_refused_beside_retired_stores(cluster):
