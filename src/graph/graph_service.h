@@ -144,6 +144,7 @@ struct GraphStatistics {
   uint64_t delayed_write_count = 0;   // Writes queued behind an intent or a stalled shard.
 };
 
+class BulkService;
 class ChangeService;
 
 // One reactor's interface to the graph. Not thread-safe.
@@ -253,6 +254,7 @@ class GraphService {
                           ResultCallback<bool> on_done) = 0;
 
   virtual ChangeService& get_changes() = 0;
+  virtual BulkService& get_bulk_service() = 0;
 
   // Returns the lists that this reactor's callers read most, hottest first.
   virtual std::vector<HotList> get_hot_lists(size_t max_list_count) = 0;

@@ -67,6 +67,10 @@ class Store {
   virtual std::vector<ShardDescriptor> list_unconfirmed_shards() = 0;
   virtual void confirm_shards(const std::vector<ShardDescriptor>& shards) = 0;
 
+  virtual size_t get_split_size_bytes() const = 0;  // See StoreOptions.
+  // For the jobs that a client or an operator waits for.
+  virtual Executor& get_scan_executor() = 0;
+
   virtual StoreStatistics get_statistics() const = 0;
   // Takes constant time.
   virtual uint64_t get_lookup_count() const = 0;

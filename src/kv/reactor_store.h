@@ -45,6 +45,8 @@ class ReactorStore final : public Store, private ReplicaHost {
   std::vector<ShardDescriptor> list_unconfirmed_shards() override;
   void confirm_shards(const std::vector<ShardDescriptor>& shards) override;
   StoreStatistics get_statistics() const override;
+  size_t get_split_size_bytes() const override { return context_.options.split_size_bytes; }
+  Executor& get_scan_executor() override { return context_.scan_executor; }
   uint64_t get_lookup_count() const override { return slice_store_.get_cache().get_hit_count(); }
 
  private:

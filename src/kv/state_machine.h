@@ -20,6 +20,14 @@
 
 namespace hivegraph::kv {
 
+enum class RowVisit : uint8_t {
+  Continue,
+  SkipPrefix,  // Omits the further rows that have the packed prefix of this one.
+  Stop,
+};
+// The arguments are valid during the call. It must not call the shard.
+using RowVisitor = std::function<RowVisit(std::string_view key, std::string_view value)>;
+
 struct ScanOptions {
   KeyRange range;  // Clipped to the shard.
   size_t max_row_count = 1000;
@@ -28,6 +36,10 @@ struct ScanOptions {
   // packed rows in the shard that holds that prefix as a key, and must accept no key of a packed
   // row. Without it, the range must have only general rows. Runs on any thread.
   bool (*key_filter)(std::string_view key) = nullptr;
+  // If set, it receives the rows of `visited_family` in key order, the limits above do not apply,
+  // and the result is meaningless.
+  RowVisitor visit_row;
+  storage::RowFamily visited_family{};
   // Those of the request. It gets ResourceExhausted if the reactor cannot start the scan in time.
   Responder responder;
   MonotonicTime deadline = MonotonicTime::max();

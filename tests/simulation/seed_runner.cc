@@ -9,6 +9,7 @@
 #include "simulation/faults/losses.h"
 #include "simulation/faults/lost_majority.h"
 #include "simulation/faults/restored_history.h"
+#include "simulation/workloads/bulk_workload.h"
 
 namespace hivegraph::simulation {
 namespace {
@@ -54,6 +55,15 @@ Task<> run_checked_rounds(SimulatedCluster& cluster, Workload& workload, FaultIn
   co_await check_repaired_cluster(cluster, workload);
 }
 
+Task<> run_bulk_round(SimulatedCluster& cluster, Workload& workload, FaultInjector& injector) {
+  bool is_loaded = false;
+  spawn_task(run_bulk_loads(cluster), [&] { is_loaded = true; });
+  co_await injector.inject_faults(cluster.draw_delay({2s, 6s}));
+  co_await wait_for_repair(cluster);
+  while (!is_loaded) co_await workload.generate_load(100ms);
+  co_await check_repaired_cluster(cluster, workload);
+}
+
 Task<> run_phases(SimulatedCluster& cluster, Workload& workload, FaultInjector& injector,
                   bool records_changes) {
   co_await initialize_cluster(cluster);
@@ -81,6 +91,9 @@ Task<> run_phases(SimulatedCluster& cluster, Workload& workload, FaultInjector& 
     co_await wait_for_repair(cluster);
     co_await check_repaired_cluster(cluster, workload);
   }
+  // A change retention excludes bulk loads.
+  if (!records_changes && cluster.draw_boolean(0.5))
+    co_await run_bulk_round(cluster, workload, injector);
 }
 
 }  // namespace

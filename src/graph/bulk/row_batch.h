@@ -7,8 +7,11 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 #include <string_view>
 
+#include "base/status.h"
+#include "base/types.h"
 #include "graph/layout/link_rows.h"
 
 namespace hivegraph::graph {
@@ -27,6 +30,12 @@ enum class RowKind : uint8_t {
 
 inline bool has_row_value(RowKind kind) {
   return kind == RowKind::Properties || kind == RowKind::StagedProperties;
+}
+
+inline SectionKind get_section_kind(RowKind kind) {
+  if (kind == RowKind::Reverse) return SectionKind::Reverse;
+  const bool is_forward = kind == RowKind::Forward || kind == RowKind::StagedProperties;
+  return is_forward ? SectionKind::Forward : SectionKind::Index;
 }
 
 class RowBatchBuilder {
@@ -55,6 +64,12 @@ class RowBatchBuilder {
     if (has_row_value(kind)) bytes_.append_string(value);
   }
 
+  // `groups` is a batch.
+  void append_groups(std::string_view groups) {
+    bytes_.append(groups);
+    row_count_ = 0;
+  }
+
   std::string_view get_bytes() const { return bytes_.view(); }
   bool empty() const { return bytes_.empty(); }
   void clear() {
@@ -70,5 +85,37 @@ class RowBatchBuilder {
   RowKind kind_{};
   uint8_t row_count_ = 0;
 };
+
+// A view of one group.
+struct RowGroup {
+  // Fails `input` unless it starts with a whole group.
+  static RowGroup read_group(ByteReader& input);
+
+  Section get_section(EdgeType type) const { return {vertex_hash, type, get_section_kind(kind)}; }
+  // Calls `visit` with the link and the value of each row.
+  void visit_rows(auto visit) const {
+    for (ByteReader rows(bytes.substr(RowBatchBuilder::group_header_size_bytes)); !rows.empty();) {
+      const Link link = load_suffix(rows.read_bytes(link_size_bytes).data());
+      visit(link, has_row_value(kind) ? rows.read_string() : std::string_view());
+    }
+  }
+
+  uint64_t vertex_hash = 0;
+  RowKind kind{};
+  std::string_view bytes;  // With the header.
+};
+
+void visit_groups(std::string_view batch, auto visit) {
+  for (ByteReader input(batch); !input.empty();) visit(RowGroup::read_group(input));
+}
+
+// Returns InvalidArgument unless a client may send `batch`.
+absl::Status validate_row_batch(std::string_view batch);
+
+// Returns `batch` with StagedProperties in place of Properties.
+std::string stage_properties(std::string_view batch);
+
+// Returns the key of the row of `link` in `section`, for one of the two kinds of properties.
+Key get_properties_key(const Section& section, Link link);
 
 }  // namespace hivegraph::graph

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "graph/bulk/bulk_service.h"
 #include "kv/key_value_service.h"
 
 namespace hivegraph::graph {
@@ -122,6 +123,8 @@ Task<absl::Status> ChangeService::set_retention(uint64_t seconds, uint64_t max_b
                                                 MonotonicTime deadline) {
   CO_ASSIGN_OR_RETURN(const ChangeStreamStatus old_status,
                       co_await exchange_retention({}, kv::RequestKind::Read, deadline));
+  // A run that begins after this check finds the retention before it opens its type, and aborts.
+  if (seconds > 0) CO_RETURN_IF_ERROR(co_await BulkService(context_).check_no_run(deadline));
   const ChangeRetention& old = old_status.retention;
   const ChangeRetention retention{old.generation + (old.is_enabled() == (seconds > 0) ? 0 : 1),
                                   old.revision + 1, seconds, max_bytes,

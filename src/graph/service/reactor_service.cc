@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "base/mix_bits.h"
+#include "graph/bulk/bulk_service.h"
 #include "graph/changes/change_service.h"
 #include "graph/service/bulk_pacer.h"
 #include "graph/service/degree_reader.h"
@@ -133,6 +134,7 @@ class ReactorService final : public GraphService {
   }
 
   ChangeService& get_changes() override { return changes_; }
+  BulkService& get_bulk_service() override { return bulk_service_; }
 
   void claim_type(EdgeType type, std::string_view name, MonotonicTime deadline,
                   ResultCallback<bool> on_done) override {
@@ -381,6 +383,7 @@ class ReactorService final : public GraphService {
 
   ReactorContext& context_;
   ChangeService changes_{context_};
+  BulkService bulk_service_{context_};
   EdgeWriter writer_;
   BulkPacer bulk_pacer_;
   Fetcher fetcher_;

@@ -124,6 +124,7 @@ Outcome CommandApplier::begin_write(const BeginHeader& header, const BeginEdge& 
   const OutcomeKey request = get_request_key(header, edge.record);
   if (const auto recorded = state_.outcomes.find_outcome(request)) return *recorded;
   if (header.expiry < expiry_watermark_) return Outcome::Expired;
+  if (state_.bulk.is_closed(header.type)) return Outcome::Stalled;
   if (header.operation <= EdgeOperation::Remove &&
       state_.loss_set.refuses_write(id, edge.record.time_ms, SectionKind::Index)) {
     return Outcome::Refused;

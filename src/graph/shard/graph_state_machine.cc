@@ -18,6 +18,7 @@ struct SavedState {
   TypeClaims type_claims;
   PropertyTypes property_types;
   std::string changes;
+  BulkState::Saved bulk;
 };
 
 // Restricts `intent` to its records in `range`. Returns false if it has none there.
@@ -58,17 +59,26 @@ void GraphStateMachine::apply_command(std::string_view command, const kv::Respon
   if (kv::is_change_message(command))
     return state_.changes.apply_command(command, responder, batch);
   const size_t old_size_bytes = batch.get_bytes().size();
-  CommandApplier(state_, state_.get_expiry_watermark(), batch, coordinator_.get())
-      .apply_command(command, responder);
+  if (is_bulk_message(command)) [[unlikely]] {
+    apply_bulk_command(state_, command, responder, batch, bulk_leader_.get());
+    // A bulk load fills sealed sub-partitions without revoking their seals.
+    if (gap_tracker_ && get_bulk_message_kind(command) == BulkMessageKind::SetFence) {
+      gap_tracker_ = std::make_unique<GapTracker>(context_->common);
+    }
+  } else {
+    CommandApplier(state_, state_.get_expiry_watermark(), batch, coordinator_.get())
+        .apply_command(command, responder);
+  }
   if (!coordinator_) return;
   coordinator_->get_observer().release_memory();
   split_policy_.sample_insertions(batch.get_bytes().substr(old_size_bytes));
 }
 
 absl::Cord GraphStateMachine::save_state() {
-  const std::string record = encode(SavedState{
-      state_.last_version, state_.intents.save_snapshot(), state_.legacy_progress, state_.seals,
-      state_.loss_set, state_.type_claims, state_.property_types, state_.changes.save_state()});
+  const std::string record =
+      encode(SavedState{state_.last_version, state_.intents.save_snapshot(), state_.legacy_progress,
+                        state_.seals, state_.loss_set, state_.type_claims, state_.property_types,
+                        state_.changes.save_state(), state_.bulk.get_saved()});
   absl::Cord output(record);
   state_.outcomes.save_to(output);
   return output;
@@ -86,6 +96,7 @@ void GraphStateMachine::load_state(std::string_view state) {
   state_.type_claims = std::move(saved.type_claims);
   state_.property_types = std::move(saved.property_types);
   state_.changes.load_state(saved.changes);
+  state_.bulk.load_saved(saved.bulk);
   state_.intents.load_snapshot(saved.intents);
   state_.outcomes.load_from(input);
   HIVEGRAPH_CHECK(input.ok(), "malformed graph state of {} bytes", state.size());
@@ -98,9 +109,13 @@ std::optional<std::string> GraphStateMachine::prepare_split(std::string_view key
   HIVEGRAPH_CHECK(section.parse_position_key(key) || key.size() <= section_key_size_bytes,
                   "a split key of {} bytes is not a permitted boundary", key.size());
   if (!divides_forward_list(key)) return "";
-  ForwardList list(
-      rows, state_.shard.get_descriptor().range, state_.intents,
-      {section.get_type(), Direction::Out, invert_vertex_hash(section.get_vertex_hash())});
+  const ListId id{section.get_type(), Direction::Out,
+                  invert_vertex_hash(section.get_vertex_hash())};
+  if (const FencePhase phase = state_.bulk.get_fence(id.type).phase;
+      phase != FencePhase::Open && phase != FencePhase::Closed) {
+    return prepare_loaded_list_split(state_, rows, id, phase);
+  }
+  ForwardList list(rows, state_.shard.get_descriptor().range, state_.intents, id);
   if (!list.load_list()) return std::nullopt;
   if (list.is_indexed()) return "";
   return list.build_index_command();
@@ -126,6 +141,7 @@ void GraphStateMachine::split(std::string_view key, kv::StateMachine& right) {
   other.state_.loss_set = state_.loss_set.select_losses(right_range);
   state_.loss_set = state_.loss_set.select_losses(left_range);
   other.state_.type_claims = state_.type_claims;
+  other.state_.bulk.raise_fences(state_.bulk.get_saved());
   other.state_.property_types = state_.property_types;
   other.split_policy_.add_candidates(split_policy_, right_range);
 }
@@ -143,6 +159,7 @@ void GraphStateMachine::merge(kv::StateMachine& right) {
   state_.seals.holder_keys.insert(holder_keys.begin(), holder_keys.end());
   for (const Loss& loss : other.state_.loss_set.losses) state_.loss_set.append_loss(loss);
   state_.type_claims.insert(other.state_.type_claims.begin(), other.state_.type_claims.end());
+  state_.bulk.raise_fences(other.state_.bulk.get_saved());
   state_.property_types.add_types(other.state_.property_types);
   // One half can still hold a provisional outcome whose abort has expired in the other.
   state_.outcomes.remove_expired(state_.get_expiry_watermark());
@@ -160,6 +177,7 @@ void GraphStateMachine::start_serving() {
   gap_tracker_ = std::make_unique<GapTracker>(context_->common);
   vertex_scanner_ = std::make_unique<VertexScanner>(state_);
   condition_reader_ = std::make_unique<ConditionReader>(state_);
+  bulk_leader_ = std::make_unique<BulkLeader>(state_, context_->common);
   split_policy_.start_serving(context_->common.router);
 }
 
@@ -172,11 +190,19 @@ void GraphStateMachine::stop_serving() {
   vertex_scanner_.reset();
   condition_reader_.reset();
   loss_recorder_.reset();
+  bulk_leader_.reset();
   split_policy_.stop_serving();
 }
 
 kv::Progress GraphStateMachine::execute_read(const kv::Request& request) {
   if (kv::is_change_message(request.payload)) return state_.changes.execute_read(request);
+  if (is_bulk_message(request.payload)) [[unlikely]] {
+    bulk_leader_->execute_read(request);
+    return kv::Progress::Done;
+  }
+  if (state_.bulk.has_closed_types() && refuse_request(request, admit_read(state_.bulk, request))) {
+    return kv::Progress::Done;
+  }
   const auto kind = load_value<ReadKind>(request.payload.data());
   if (kind == ReadKind::Losses) {
     // A shard of a gap can have lost its seals, and could then not revoke them. It accepts no write
@@ -196,6 +222,11 @@ kv::Progress GraphStateMachine::execute_read(const kv::Request& request) {
           .execute_read();
   if (result == ReadResult::NeedsOutcome) ++context_->common.statistics.intent_wait_count;
   return result == ReadResult::Replied ? kv::Progress::Done : kv::Progress::Blocked;
+}
+
+bool GraphStateMachine::refuse_request(const kv::Request& request, const absl::Status& status) {
+  if (!status.ok()) state_.shard.send_error(request.responder, status);
+  return !status.ok();
 }
 
 uint8_t GraphStateMachine::update_relay_count(const ReadRequest& request) {
@@ -226,6 +257,11 @@ void GraphStateMachine::prefetch_write(const kv::Request& request, ByteBuffer& p
 
 void GraphStateMachine::receive_write(const kv::Request& request) {
   if (kv::is_change_message(request.payload)) return state_.changes.receive_write(request);
+  if (is_bulk_message(request.payload)) return bulk_leader_->receive_write(request);
+  if (state_.bulk.has_closed_types() &&
+      refuse_request(request, admit_write(state_.bulk, request))) {
+    return;
+  }
   if (load_value<WriteStep>(request.payload.data()) == WriteStep::EndRepair) {
     return loss_recorder_->end_repair(request);
   }
@@ -234,7 +270,7 @@ void GraphStateMachine::receive_write(const kv::Request& request) {
 }
 
 ClusterTime GraphStateMachine::get_expiry(std::string_view command) const {
-  if (kv::is_change_message(command)) return ClusterTime::max();
+  if (kv::is_change_message(command) || is_bulk_message(command)) return ClusterTime::max();
   const CommandKind kind = get_command_kind(command);
   if (kind == CommandKind::Begin) return BeginCommand(command).get_header().expiry;
   if (kind == CommandKind::Prepare) return PrepareCommand(command).get_header().expiry;
@@ -265,7 +301,8 @@ std::string GraphStateMachine::choose_split_key(std::string_view key) {
 }
 
 size_t GraphStateMachine::get_merge_limit_bytes(size_t default_limit_bytes) {
-  return split_policy_.can_merge() ? default_limit_bytes : 0;
+  // The shards that were split for a bulk load are empty until their rows arrive.
+  return !state_.bulk.has_closed_types() && split_policy_.can_merge() ? default_limit_bytes : 0;
 }
 
 }  // namespace hivegraph::graph

@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 
+#include "graph/bulk/bulk_leader.h"
 #include "graph/shard/condition_reader.h"
 #include "graph/shard/coordinator.h"
 #include "graph/shard/gap_tracker.h"
@@ -51,6 +52,8 @@ class GraphStateMachine final : public kv::StateMachine {
   size_t get_merge_limit_bytes(size_t default_limit_bytes) override;
 
  private:
+  // Answers `request` and returns true if `status` is an error.
+  bool refuse_request(const kv::Request& request, const absl::Status& status);
   // Measures the fetch rate of a hot list and returns the number of relays that it needs.
   uint8_t update_relay_count(const ReadRequest& request);
 
@@ -65,6 +68,7 @@ class GraphStateMachine final : public kv::StateMachine {
   std::unique_ptr<GapTracker> gap_tracker_;
   std::unique_ptr<VertexScanner> vertex_scanner_;
   std::unique_ptr<ConditionReader> condition_reader_;
+  std::unique_ptr<BulkLeader> bulk_leader_;
 };
 
 }  // namespace hivegraph::graph

@@ -7,6 +7,7 @@
 #include <memory>
 #include <vector>
 
+#include "graph/bulk/bulk_state.h"
 #include "graph/changes/shard_changes.h"
 #include "graph/graph_options.h"
 #include "graph/shard/intent_table.h"
@@ -47,6 +48,7 @@ struct ShardState {
   IntentTable intents;
   OutcomeTable outcomes;
   uint64_t last_version = 0;  // The greatest that the shard has assigned or prepared.
+  BulkState bulk;
   LegacyCommandProgress legacy_progress;
   SealSet seals;
   LossSet loss_set;

@@ -65,7 +65,7 @@ VertexPage VertexScanner::build_page(const VertexScanRequest& request, const kv:
   const auto add_if_covered = [&](const Section& section) {
     if (section == select_section(request, section.get_vertex_hash(), section.get_type()) &&
         section.get_start_key() >= request.get_first_section().get_start_key() &&
-        section.get_start_key() < result.next_key) {
+        section.get_start_key() < result.next_key && !state_.bulk.is_closed(section.get_type())) {
       start_keys.emplace(section.get_start_key());
     }
   };

@@ -147,8 +147,26 @@ class TestShard final : public kv::Shard {
     return machine->execute_read(received.request) == kv::Progress::Done;
   }
 
+  void visit_rows(const kv::ScanOptions& options, const std::string& end_key) {
+    const bool is_packed = options.visited_family == storage::RowFamily::Packed;
+    const TestStorage::Rows& rows = is_packed ? storage_.packed_rows : storage_.general_rows;
+    std::string skipped_prefix;
+    for (auto row = rows.lower_bound(options.range.start);
+         row != rows.end() && row->first < end_key; ++row) {
+      if (!skipped_prefix.empty() && row->first.starts_with(skipped_prefix)) continue;
+      const kv::RowVisit visit = options.visit_row(row->first, row->second);
+      if (visit == kv::RowVisit::Stop) return;
+      if (visit == kv::RowVisit::SkipPrefix)
+        skipped_prefix = row->first.substr(0, section_key_size_bytes);
+    }
+  }
+
   kv::ScanResult run_scan(const kv::ScanOptions& options) {
     kv::ScanResult result{.next_key = std::min(options.range.end, route.descriptor.range.end)};
+    if (options.visit_row) {
+      visit_rows(options, result.next_key);
+      return result;
+    }
     std::set<std::string> keys;
     for (const auto& [key, value] : storage_.general_rows) keys.insert(key);
     for (const auto& [key, value] : storage_.packed_rows) {

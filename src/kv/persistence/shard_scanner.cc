@@ -50,6 +50,39 @@ class PrefixFinder final : public slices::RowSink {
   std::string prefix;
 };
 
+// Passes the rows of one step to a RowVisitor.
+class VisitingSink final : public slices::RowSink {
+ public:
+  explicit VisitingSink(const RowVisitor& visit_row) : visit_row_(visit_row) {}
+
+  bool add_row(std::string_view key, std::string_view value) override {
+    last_visit = visit_row_(key, value);
+    last_key_.clear();
+    last_key_.append(key);
+    remaining_count_ -=
+        std::min(last_visit == RowVisit::Continue ? 1 : seek_cost, remaining_count_);
+    return last_visit == RowVisit::Continue && remaining_count_ > 0;
+  }
+
+  bool is_step_complete() const { return remaining_count_ == 0; }
+  // Moves `key` behind the rows that it has received or skipped.
+  void advance_key(std::string& key) {
+    if (last_key_.empty()) return;
+    key = last_visit == RowVisit::SkipPrefix ? get_prefix_end(last_key_.view())
+                                             : std::string(last_key_.view()) + '\0';
+    last_key_.clear();
+  }
+
+  RowVisit last_visit = RowVisit::Continue;
+
+ private:
+  static constexpr size_t seek_cost = 16;  // In rows.
+
+  const RowVisitor& visit_row_;
+  ByteBuffer last_key_;
+  size_t remaining_count_ = max_step_prefix_count * seek_cost;
+};
+
 // Builds a ScanResult in steps, each of which continues at its `next_key`.
 class KeyScan final : private slices::RowSink {
  public:
@@ -58,7 +91,12 @@ class KeyScan final : private slices::RowSink {
 
   bool is_complete() const { return is_full() || result.next_key >= options_.range.end; }
   ScanEnd run_step(slices::ShardRows& rows) {
-    const ScanEnd end = options_.key_filter ? scan_prefixes(rows) : scan_general_rows(rows);
+    ScanEnd end{};
+    if (options_.visit_row) {
+      end = visit_rows(rows);
+    } else {
+      end = options_.key_filter ? scan_prefixes(rows) : scan_general_rows(rows);
+    }
     if (end == ScanEnd::EndOfRange) result.next_key = options_.range.end;
     return end;
   }
@@ -69,6 +107,18 @@ class KeyScan final : private slices::RowSink {
   bool is_full() const {
     return result.rows.size() >= options_.max_row_count || size_bytes_ >= options_.max_size_bytes ||
            visited_prefix_count_ >= max_visited_prefix_count;
+  }
+
+  ScanEnd visit_rows(slices::ShardRows& rows) {
+    VisitingSink sink(options_.visit_row);
+    ScanEnd end = ScanEnd::EndedBySink;
+    while (end == ScanEnd::EndedBySink && !sink.is_step_complete() && !is_complete()) {
+      end = rows.scan_rows(options_.visited_family, {result.next_key, options_.range.end},
+                           KeyOrder::Ascending, sink);
+      sink.advance_key(result.next_key);
+      if (sink.last_visit == RowVisit::Stop) return ScanEnd::EndOfRange;
+    }
+    return end;
   }
 
   ScanEnd scan_general_rows(slices::ShardRows& rows) {

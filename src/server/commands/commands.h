@@ -17,6 +17,9 @@ using HandlerFunction = std::remove_pointer_t<CommandHandler>;
 
 // edge_write_commands.cc
 HandlerFunction add_edge, add_many_edges, remove_edge, repair_edge;
+// bulk_commands.cc
+HandlerFunction begin_bulk_run, describe_bulk_run, plan_bulk_run, load_bulk_rows,
+    finish_bulk_partition, abort_bulk_run;
 // edge_type_commands.cc
 HandlerFunction create_type;
 // edge_read_commands.cc

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <memory>
+#include <optional>
+
+#include "base/lifetime.h"
+#include "graph/bulk/bulk_messages.h"
+#include "graph/reactor_context.h"
+#include "graph/shard/shard_state.h"
+#include "runtime/task.h"
+
+namespace hivegraph::graph {
+
+// Serves the requests of bulk loads while its replica serves, and drives the runs that it records.
+class BulkLeader {
+ public:
+  BulkLeader(ShardState& state, ReactorContext& context);
+
+  void receive_write(const kv::Request& request);
+  void execute_read(const kv::Request& request);
+  // Call it during the apply of each update of the run of `type`.
+  void update_driver(EdgeType type);
+
+ private:
+  struct Driver {
+    uint64_t step = 0;
+    std::shared_ptr<void> is_current;
+  };
+
+  void receive_rows(const kv::Request& request);
+  Task<> propose_paced_rows(std::string bytes, kv::Responder responder, Duration delay);
+  void propose_update(const RunUpdate& update);
+  BulkRun find_run(std::optional<EdgeType> type) const;
+
+  ShardState& state_;
+  ReactorContext& context_;
+  absl::btree_map<EdgeType, Driver> drivers_;
+  Lifetime lifetime_;
+};
+
+// Applies a command with the marker, in the same way on every replica. `leader` is null unless the
+// replica serves.
+void apply_bulk_command(ShardState& state, std::string_view command, const kv::Responder* responder,
+                        storage::MutationBatch& batch, BulkLeader* leader);
+
+// Returns Unavailable if a bulk load has closed the type of `request`, an ordinary one.
+absl::Status admit_read(const BulkState& state, const kv::Request& request);
+absl::Status admit_write(const BulkState& state, const kv::Request& request);
+
+// Like kv::StateMachine::prepare_split(), for a list of a type whose fence has `phase`, which must
+// be one in which the rows belong to a run.
+std::optional<std::string> prepare_loaded_list_split(const ShardState& state,
+                                                     storage::RowReader& rows, const ListId& list,
+                                                     FencePhase phase);
+
+}  // namespace hivegraph::graph

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <memory>
+
+#include "graph/bulk/bulk_run.h"
+#include "graph/reactor_context.h"
+#include "runtime/task.h"
+
+namespace hivegraph::graph {
+
+// Whether the cluster has work to do in `state`.
+bool needs_driver(RunState state);
+
+// Does the work of the run's state in all shards, and returns the update that ends this step. After
+// a failure, that starts the state again. It gives up soon after `is_current` has expired.
+Task<RunUpdate> drive_run_step(ReactorContext& context, EdgeType type, BulkRun run,
+                               std::weak_ptr<void> is_current);
+
+}  // namespace hivegraph::graph
