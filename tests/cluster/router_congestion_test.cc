@@ -61,8 +61,9 @@ class RouterCongestionTest : public ClusterFixture {
   }
 
   void offer_read(const std::string& key) {
-    const double share =
-        router_->watch_congestion() ? router_->get_admitted_share(key, kv::RequestKind::Read) : 1;
+    const double share = router_->watch_congestion(/*is_lagging=*/true)
+                             ? router_->get_admitted_share(key, kv::RequestKind::Read)
+                             : 1;
     if (static_cast<double>(reactor_->generate_random()) > share * 0x1p64) {
       ++refusal_counts_[key];
       return;

@@ -14,6 +14,10 @@ struct Results {
   size_t failed_count = 0;  // With another error.
   std::vector<Duration> success_latencies;
 
+  void add_counts(const Results& other) {
+    refused_count += other.refused_count;
+    failed_count += other.failed_count;
+  }
   double get_refused_fraction() const {
     return 1.0 * refused_count / (refused_count + success_latencies.size());
   }
@@ -133,6 +137,23 @@ class SlowNodeTest : public testing::Test {
     }
   }
 
+  // As on shared virtual machines: long, uneven round trips, and processors that other guests take.
+  void send_commands_with_stalls(Duration duration) {
+    simulation_.get_network().set_delay({2ms, 25ms});
+    Results total;
+    for (const Duration end_time = simulation_.get_elapsed_time() + duration;
+         simulation_.get_elapsed_time() < end_time;) {
+      SimulatedNode& node = nodes_[1 + simulation_.draw_below(node_count - 1)];
+      node.set_paused(true);
+      send_commands(5ms * (1 << simulation_.draw_below(7)));
+      node.set_paused(false);
+      total.add_counts(results_);
+      send_commands(1ms * simulation_.draw_below(60));
+      total.add_counts(results_);
+    }
+    results_ = total;
+  }
+
   Simulation simulation_{1};
   const Scenario scenario_{.replication_factor = 3,
                            .node_count = node_count,
@@ -180,6 +201,25 @@ TEST_F(SlowNodeTest, KnownIssueLeaderTransfersFromASlowNodeDelayOtherCommands) {
     max_p95_latency = std::max(max_p95_latency, results_.get_latency_percentile(95));
   }
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_p95_latency, 20ms), "max_p95_latency");
+}
+
+TEST_F(SlowNodeTest, RandomStallsOfAllNodesCauseNoRefusal) {
+  send_commands_with_stalls(60s);
+  EXPECT_EQ(results_.refused_count + results_.failed_count, 0);
+}
+
+TEST_F(SlowNodeTest, RefusalsEndWithTheirCauseDespiteRandomStalls) {
+  send_commands_with_stalls(15s);
+  for (Duration delay = 50ms; delay <= 600ms; delay += 25ms) {
+    delay_last_node(delay);
+    send_commands(100ms);
+  }
+  send_commands(5s);
+  EXPECT_GT(results_.refused_count, 0);
+  delay_last_node(15ms);
+  send_commands_with_stalls(8s);
+  send_commands_with_stalls(20s);
+  EXPECT_EQ(results_.refused_count + results_.failed_count, 0);
 }
 
 TEST_F(SlowNodeTest, ConstantDelayCausesNoRefusal) {

@@ -27,6 +27,12 @@ bool is_read_bottleneck(const MeasuredPeriod& period, const UsageSummary& peer) 
                       min_ssd_bytes_per_second);
 }
 
+// Every request also waits for round trips. A delay below their variation at a healthy node costs
+// clients less than the cold caches of new leaders would.
+Duration compute_margin(const Resource& resource, const UsageSummary& peer) {
+  return std::max(resource.margin, peer.median_delays.network);
+}
+
 bool is_slow_beside(const MeasuredPeriod& period, std::span<const UsageSummary> peers,
                     const Resource& resource) {
   const double load = std::max(period.usage.loads.*resource.load, resource.min_load);
@@ -40,7 +46,7 @@ bool is_slow_beside(const MeasuredPeriod& period, std::span<const UsageSummary> 
     if (resource.slowness == Slowness::Reads && is_read_bottleneck(period, peer)) continue;
     const auto expected_delay = peer.peak.delays.*resource.delay * load_ratio * load_ratio;
     faster_count += period.external_delays.*resource.delay >
-                    min_slow_delay_ratio * expected_delay + resource.margin;
+                    min_slow_delay_ratio * expected_delay + compute_margin(resource, peer);
   }
   return 2 * comparable_count >= peers.size() && is_supermajority(faster_count, comparable_count);
 }
@@ -50,7 +56,8 @@ bool is_delayed_beside(const MeasuredPeriod& period, std::span<const UsageSummar
                        const Resource& resource) {
   const auto is_faster = [&](const UsageSummary& peer) {
     return period.external_delays.*resource.delay >
-           max_recovered_delay_ratio * peer.median_delays.*resource.delay + resource.margin / 2;
+           max_recovered_delay_ratio * peer.median_delays.*resource.delay +
+               compute_margin(resource, peer) / 2;
   };
   return is_supermajority(std::ranges::count_if(peers, is_faster), peers.size());
 }

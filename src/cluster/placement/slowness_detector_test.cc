@@ -115,6 +115,12 @@ TEST_F(SlownessDetectorTest, StaysSlowWhileSmallerDelayRemains) {
   EXPECT_FALSE(detector_.is_delay_ongoing());
 }
 
+TEST_F(SlownessDetectorTest, IgnoresDelayBelowUsualVariationOfRoundTrips) {
+  peers_.assign(2, summarize_steady_peer({.scheduling = 1ms, .reads = 1ms, .network = 15ms}));
+  EXPECT_EQ(run_periods({.scheduling = 10ms, .reads = 10ms, .network = 30ms}, 20), Slowness::None);
+  EXPECT_EQ(run_periods({.reads = 30ms, .network = 15ms}, 4), Slowness::Reads);
+}
+
 TEST_F(SlownessDetectorTest, EndsDelayWhenPeersBecomeAsSlow) {
   run_periods(slow, 4);
   peers_.assign(2, summarize_steady_peer(slow));

@@ -115,6 +115,7 @@ void Coordinator::resume_intents() {
 
 void Coordinator::discard_replies() {
   state_.undecided_links.clear();
+  deferred_begins_.clear();
   for (Intent* intent : state_.intents.list_intents()) {
     intent->is_undo_proposed = false;
     PendingReply* reply = std::exchange(intent->reply, nullptr);
@@ -164,9 +165,15 @@ void Coordinator::propose_begin(std::span<char> command, const kv::Responder& re
     if (is_complete) return;
     if (observed_count >= min_part_edge_count) progress.failed_attempt_count = 0;
   }
+  uint64_t sender_number = 0;
+  if (!progress.part.reply && begin.get_edge_count() == 1) {
+    sender_number = deferred_begins_.add_sender(responder, context_.common.reactor.get_time());
+    schedule_retry_timer();
+  }
   state_.shard.defer_write(
       command.size(), [this, copy = std::string(command.data(), command.size()), sender = responder,
-                       progress = std::move(progress)]() mutable {
+                       progress = std::move(progress), sender_number]() mutable {
+        if (sender_number != 0 && !deferred_begins_.remove_sender(sender_number)) return;
         sender.trace.end_stage(trace::Stage::Load, context_.common.reactor.get_time());
         propose_begin(copy, sender, std::move(progress));
       });
@@ -794,7 +801,11 @@ void Coordinator::retry_intents() {
     send_reply(write.responder, BeginCommand(write.command).get_header().is_retry != 0,
                {Outcome::Busy});
   }
-  if (!confirmations_.empty() || !queued_writes_.empty() ||
+  deferred_begins_.refuse_overdue_senders(now, [this](const kv::Responder& responder) {
+    state_.shard.send_error(responder,
+                            absl::ResourceExhaustedError("a leader's disk is congested"));
+  });
+  if (!confirmations_.empty() || !queued_writes_.empty() || !deferred_begins_.empty() ||
       stall_check_time_ != MonotonicTime::max()) {
     schedule_retry_timer();
   }

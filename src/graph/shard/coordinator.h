@@ -7,6 +7,7 @@
 
 #include "base/inlined_queue.h"
 #include "graph/shard/condition_checker.h"
+#include "graph/shard/deferred_begins.h"
 #include "graph/shard/leader_context.h"
 #include "graph/shard/shard_state.h"
 #include "graph/shard/write_observer.h"
@@ -123,6 +124,7 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
   bool is_expiry_scheduled_ = false;
   WriteObserver observer_;
   std::vector<ReplyPart> reply_parts_;  // Of the proposed partial commands, in their order.
+  DeferredBegins deferred_begins_;
   WriteQueue queued_writes_;
   WriteQueue::Writes released_writes_;
   InlinedQueue<DirectReply, 2> direct_replies_;  // Of proposed commits, in their order.

@@ -13,9 +13,9 @@ constexpr double substantial_share = 0.1;
 // A read of a healthy node can wait for a write that a slow one commits. A destination with that
 // much less waiting time than the worst node is therefore taken to be healthy.
 constexpr int max_age_sum_ratio = 8;
-constexpr int max_futile_sample_count = 1s / DestinationLimiter::control_interval;
+constexpr int samples_per_second = 1s / DestinationLimiter::control_interval;
 constexpr size_t max_unqueued_request_count = 4;
-constexpr Duration max_irreducible_age = 10ms;
+constexpr Duration max_irreducible_age = 10ms;  // Beyond twice the baseline.
 // Latencies are twice the mean age, and a controlled queue overshoots its limit by as much again.
 constexpr int read_to_mean_age_ratio = 6;
 // A shard with fewer requests holds most of its node's waiting time by chance.
@@ -47,30 +47,34 @@ Duration compute_mean_age(std::span<const Duration> ages) {
 
 }  // namespace
 
-// A baseline rises slowly, so that the start of an overload hardly changes it.
-void DestinationLimiter::update_baselines(const RouterSample& sample) {
+// The baseline rises by at most half, so that the start of an overload hardly changes it.
+void DestinationLimiter::update_baseline(const RouterSample& sample) {
   has_reduced_share_ = false;
-  thresholds_ = {};
-  for (const auto& [id, shards] : sample) nodes_[id].idle_sample_count = -1;
-  for (auto& [id, node] : nodes_) {
-    node.controller = {};
-    node.shard_controllers.clear();
-    if (++node.idle_sample_count != 0) continue;
-    const Duration age = compute_mean_age(list_ages(sample.at(id)));
-    node.baseline += (std::min(age, 2 * node.baseline + 1ms) - node.baseline) / 2;
+  for (auto& [id, node] : nodes_) node = {.idle_sample_count = node.idle_sample_count + 1};
+  Duration max_age{};
+  for (const auto& [id, shards] : sample) {
+    nodes_[id].idle_sample_count = 0;
+    max_age = std::max(max_age, compute_mean_age(list_ages(shards)));
   }
   absl::erase_if(nodes_, [](const auto& entry) {
     return entry.second.idle_sample_count > max_idle_sample_count;
   });
+  const Duration baseline = thresholds_.baseline;
+  const Duration change = std::min(max_age, 2 * baseline + 1ms) - baseline;
+  thresholds_ = {.baseline = baseline + change / (change > 0ns ? 2 : 8)};
 }
 
-void DestinationLimiter::update_shares(const RouterSample& sample) {
+void DestinationLimiter::update_shares(const RouterSample& sample, bool is_lagging) {
   for (const auto& [id, shards] : sample) nodes_[id].idle_sample_count = 0;
   update_thresholds(sample);
   has_reduced_share_ = false;
   for (auto& [id, node] : nodes_) {
+    if (node.remaining_sample_count == 0 && !is_lagging) continue;
     update_node(node, find_shards(sample, id));
-    has_reduced_share_ |= node.controller.limit.share < 1 || !node.shard_controllers.empty();
+    const bool is_reduced = node.controller.limit.share < 1 || !node.shard_controllers.empty();
+    node.remaining_sample_count =
+        is_reduced ? samples_per_second : std::max(node.remaining_sample_count - 1, 0);
+    has_reduced_share_ |= is_reduced;
   }
 }
 
@@ -82,7 +86,7 @@ void DestinationLimiter::update_thresholds(const RouterSample& sample) {
   Duration max_age_sum{};
   for (const auto& [id, node] : nodes_) {
     const std::vector<Duration> node_ages = list_ages(find_shards(sample, id));
-    ages.push_back(compute_mean_age(node_ages) - node.baseline);
+    ages.push_back(compute_mean_age(node_ages) - thresholds_.baseline);
     max_age_sum = std::max(max_age_sum, sum_ages(node_ages));
   }
   const auto common_age = ages.begin() + (std::ssize(ages) - 1) / 3;
@@ -98,7 +102,7 @@ void DestinationLimiter::update_thresholds(const RouterSample& sample) {
 // then judged by its other shards.
 void DestinationLimiter::update_node(Node& node, const RouterSample::mapped_type& shards) const {
   const auto is_shared = [&](ShardId shard) { return !node.shard_controllers.contains(shard); };
-  const Duration age_limit = node.controller.get_age_limit(node.baseline, thresholds_);
+  const Duration age_limit = node.controller.get_age_limit(thresholds_);
   const std::vector<Duration> node_ages = list_ages(shards, is_shared);
   const Duration age_sum = sum_ages(node_ages);
   const auto count = std::ssize(node_ages);
@@ -110,29 +114,28 @@ void DestinationLimiter::update_node(Node& node, const RouterSample::mapped_type
       }
     }
   }
-  node.controller.update_share(list_ages(shards, is_shared), node.baseline, thresholds_);
+  node.controller.update_share(list_ages(shards, is_shared), thresholds_);
   for (auto& [shard, controller] : node.shard_controllers) {
     const auto entry = shards.find(shard);
     controller.update_share(entry == shards.end() ? std::span<const Duration>() : entry->second,
-                            node.baseline, thresholds_);
+                            thresholds_);
   }
   absl::erase_if(node.shard_controllers,
                  [](const auto& entry) { return entry.second.limit.share == 1; });
 }
 
-Duration DestinationLimiter::Controller::get_age_limit(Duration baseline,
-                                                       const Thresholds& thresholds) const {
-  return 2 * std::max(baseline, irreducible_age) + thresholds.queue_age;
+Duration DestinationLimiter::Controller::get_age_limit(const Thresholds& thresholds) const {
+  return 2 * std::max(thresholds.baseline, irreducible_age) + thresholds.queue_age;
 }
 
 // The requests of a draining queue still grow older, so only their count shows that the share is
 // low enough. A few requests can also be blocked while all later ones pass, so the share falls only
 // while further requests become overdue. A low share rises once the old requests have been
 // answered.
-void DestinationLimiter::Controller::update_share(std::span<const Duration> ages, Duration baseline,
+void DestinationLimiter::Controller::update_share(std::span<const Duration> ages,
                                                   const Thresholds& thresholds) {
   const Duration age = compute_mean_age(ages);
-  const Duration age_limit = get_age_limit(baseline, thresholds);
+  const Duration age_limit = get_age_limit(thresholds);
   const double age_ratio = 1.0 * age / age_limit;
   // A change takes about one latency to show, so a longer queue needs smaller steps.
   const double gain = std::min(1.0, 0.5 * control_interval / age_limit);
@@ -151,9 +154,10 @@ void DestinationLimiter::Controller::update_share(std::span<const Duration> ages
     irreducible_age -= irreducible_age / 256;
   } else if (has_newly_overdue && !is_draining) {
     share *= std::pow(std::min(age_ratio, 4.0), -gain / 4);
+    const Duration max_age = max_irreducible_age + 2 * thresholds.baseline;
     if (share < substantial_share && ages.size() <= max_unqueued_request_count &&
-        ++futile_sample_count >= max_futile_sample_count && age <= max_irreducible_age) {
-      irreducible_age = max_irreducible_age;
+        ++futile_sample_count >= samples_per_second && age <= max_age) {
+      irreducible_age = max_age;
     }
   }
   limit.max_read_age = share < 1 ? read_to_mean_age_ratio * age_limit : Duration::max();

@@ -19,13 +19,15 @@ using RouterSample = absl::btree_map<NodeId, absl::btree_map<ShardId, std::vecto
 // Computes the share of new commands that each leader node and shard can take without a standing
 // queue. It refuses nothing itself, and has no clock and no I/O. Not thread-safe.
 //
-// A destination is congested while its requests are older than its own baseline and the queueing
-// at the other nodes explain. So neither a long link nor a slow local reactor lowers a share.
+// A destination is congested while its requests are older than the baseline and the queueing at the
+// other nodes explain. Replies are ordered, so clients always wait for the slowest destination, and
+// the baseline is the usual age at whichever that is. So neither a long link, nor machines that
+// stall in turn, nor a slow local reactor lowers a share.
 class DestinationLimiter {
  public:
   static constexpr Duration baseline_interval = 1s;
   static constexpr Duration control_interval = 20ms;
-  // The mean age that a destination may add to its baseline while the other nodes have no queue.
+  // The mean age that a destination may add to the baseline while the other nodes have no queue.
   static constexpr Duration target_queue_age = 3ms;
   // The same while they have long queues too.
   static constexpr Duration max_queue_age = 50ms;
@@ -37,25 +39,27 @@ class DestinationLimiter {
   };
 
   // Call it every `baseline_interval` while no command can be refused. It resets the shares.
-  void update_baselines(const RouterSample& sample);
-  // Call it every `control_interval` while commands can be refused.
-  void update_shares(const RouterSample& sample);
+  void update_baseline(const RouterSample& sample);
+  // Call it every `control_interval` while commands can be refused. Unless a client `is_lagging`,
+  // only the nodes that had a reduced share in the last second can have one. So the refusals of one
+  // node cannot pass to others, and keep each other going.
+  void update_shares(const RouterSample& sample, bool is_lagging);
 
   bool has_reduced_share() const { return has_reduced_share_; }
   Limit get_limit(NodeId leader, ShardId shard) const;
 
  private:
-  // What the other nodes' queues permit each destination.
+  // What the baseline and the other nodes' queues permit each destination.
   struct Thresholds {
+    Duration baseline{};
     Duration queue_age = target_queue_age;
     Duration min_age_sum{};
   };
 
   // The feedback loop of one node or shard.
   struct Controller {
-    void update_share(std::span<const Duration> ages, Duration baseline,
-                      const Thresholds& thresholds);
-    Duration get_age_limit(Duration baseline, const Thresholds& thresholds) const;
+    void update_share(std::span<const Duration> ages, const Thresholds& thresholds);
+    Duration get_age_limit(const Thresholds& thresholds) const;
 
     Limit limit;
     size_t previous_count = 0;
@@ -67,8 +71,8 @@ class DestinationLimiter {
   };
 
   struct Node {
-    Duration baseline{};  // The usual mean age.
     int idle_sample_count = 0;
+    int remaining_sample_count = 0;  // Until its control ends, unless its share is reduced.
     Controller controller;
     absl::btree_map<ShardId, Controller> shard_controllers;
   };

@@ -50,9 +50,9 @@ class DestinationLimiterTest : public testing::Test {
     for (const Duration end_time = now_ + duration; now_ < end_time; now_ += time_step) {
       for (Destination& destination : destinations_) advance_destination(destination);
       if (can_refuse && now_ % DestinationLimiter::control_interval == 0ns) {
-        limiter_.update_shares(sample_requests());
+        limiter_.update_shares(sample_requests(), is_lagging_);
       } else if (!can_refuse && now_ % DestinationLimiter::baseline_interval == 0ns) {
-        limiter_.update_baselines(sample_requests());
+        limiter_.update_baseline(sample_requests());
       }
     }
   }
@@ -105,6 +105,7 @@ class DestinationLimiterTest : public testing::Test {
   std::vector<Destination> destinations_;
   std::mt19937_64 random_{1};
   Duration now_{};
+  bool is_lagging_ = true;
 };
 
 TEST_F(DestinationLimiterTest, KeepsASlowNodeBusyWithAShortQueueAtAnyLoad) {
@@ -144,6 +145,32 @@ TEST_F(DestinationLimiterTest, DrainsAnEarlierQueueAndAdmitsEverythingAfterTheCa
   EXPECT_FALSE(limiter_.has_reduced_share());
 }
 
+TEST_F(DestinationLimiterTest, LimitsNoFurtherNodeUnlessAClientLags) {
+  destinations_[0].service_rate = 2000;
+  run_for(2s);
+  is_lagging_ = false;
+  destinations_[1].round_trip = 100ms;
+  run_for(5s);
+  EXPECT_GT(destinations_[0].refused_count, 5 * 2500);
+  EXPECT_EQ(count_refusals(/*first_index=*/1), 0);
+
+  destinations_[1].round_trip = 1ms;
+  destinations_[0].service_rate = 20'000;
+  run_for(2s);
+  destinations_[0].round_trip = 100ms;
+  run_for(2s);
+  EXPECT_EQ(count_refusals(), 0);
+}
+
+TEST_F(DestinationLimiterTest, RefusesNothingForNodesThatAreUsuallySlowInTurn) {
+  for (size_t turn = 0; turn < 100; ++turn) {
+    for (Destination& destination : destinations_) destination.round_trip = 10ms;
+    destinations_[turn % destinations_.size()].round_trip = 80ms;
+    run_for(300ms, /*can_refuse=*/turn >= 70);
+    ASSERT_EQ(count_refusals(), 0);
+  }
+}
+
 TEST_F(DestinationLimiterTest, RefusesOnlyTheCongestedShardOfANode) {
   destinations_[1].node = destinations_[0].node;
   destinations_[0].service_rate = 3000;
@@ -158,7 +185,7 @@ TEST_F(DestinationLimiterTest, DoesNotBlameANodeForAFewRequestsThatAwaitTheSlowO
   for (uint32_t id = 1; id <= 6; ++id) sample[NodeId{id}][ShardId{id}].emplace_back(1ms);
   for (Duration age{}; age < 800ms; age += 4ms) sample[NodeId{1}][ShardId{1}].push_back(age);
   sample[NodeId{2}][ShardId{2}] = {10ms, 400ms};
-  for (int count = 0; count < 20; ++count) limiter_.update_shares(sample);
+  for (int count = 0; count < 20; ++count) limiter_.update_shares(sample, is_lagging_);
   EXPECT_LT(limiter_.get_limit(NodeId{1}, ShardId{1}).share, 0.01);
   EXPECT_EQ(limiter_.get_limit(NodeId{2}, ShardId{2}).share, 1);
 }
@@ -168,7 +195,7 @@ TEST_F(DestinationLimiterTest, RefusesLittleForOneBlockedRequest) {
   for (uint32_t id = 1; id <= 6; ++id) sample[NodeId{id}][ShardId{id}].emplace_back(1ms);
   for (Duration age = 10ms; age < 1s; age += DestinationLimiter::control_interval) {
     sample[NodeId{1}][ShardId{7}] = {age};
-    limiter_.update_shares(sample);
+    limiter_.update_shares(sample, is_lagging_);
     ASSERT_GT(limiter_.get_limit(NodeId{1}, ShardId{1}).share, 0.7);
   }
   EXPECT_FALSE(limiter_.has_reduced_share());

@@ -286,7 +286,8 @@ absl::Status Router::check_disk_space(std::string_view key) {
   return absl::OkStatus();
 }
 
-bool Router::watch_congestion() {
+bool Router::watch_congestion(bool is_lagging) {
+  has_lagging_client_ |= is_lagging;
   congestion_watch_end_time_ = reactor_.get_time() + congestion_watch_duration;
   if (!std::exchange(is_watching_congestion_, true)) limiter_timer_->schedule_after(0ns);
   return limiter_.has_reduced_share();
@@ -324,6 +325,11 @@ RouterSample Router::sample_requests() const {
   return sample;
 }
 
+bool Router::is_destination_limited(const PendingRequest& request) const {
+  return request.options.priority == Priority::Interactive && limiter_.has_reduced_share() &&
+         limiter_.get_limit(routes_.find_target(request.get_key()).leader, request.shard).share < 1;
+}
+
 // Such a read stays pending without its caller, because it still shows the destination's queue.
 void Router::abandon_old_reads() {
   const MonotonicTime now = reactor_.get_time();
@@ -352,11 +358,11 @@ void Router::abandon_old_reads() {
 void Router::update_limiter() {
   is_watching_congestion_ = reactor_.get_time() < congestion_watch_end_time_;
   if (is_watching_congestion_) {
-    limiter_.update_shares(sample_requests());
+    limiter_.update_shares(sample_requests(), std::exchange(has_lagging_client_, false));
     limiter_timer_->schedule_after(DestinationLimiter::control_interval);
     if (limiter_.has_reduced_share()) abandon_old_reads();
   } else {
-    limiter_.update_baselines(sample_requests());
+    limiter_.update_baseline(sample_requests());
     limiter_timer_->schedule_after(DestinationLimiter::baseline_interval);
   }
 }
@@ -423,7 +429,8 @@ void Router::receive_error(std::string_view message) {
   // The entry node has reserved memory for a client's request, so it waits here for the shard.
   if (absl::IsResourceExhausted(error) && request->options.kind != RequestKind::Admin &&
       request->options.priority != Priority::Critical && request->proxy_count == 0 &&
-      request->options.deadline - reactor_.get_time() > min_refusal_retry_timeout) {
+      request->options.deadline - reactor_.get_time() > min_refusal_retry_timeout &&
+      !is_destination_limited(*request)) {
     if (request->options.priority == Priority::Interactive && !retry_timer_->is_scheduled()) {
       retry_timer_->schedule_after(
           Duration(reactor_.generate_random() % max_refusal_backoff.count()));

@@ -86,8 +86,9 @@ class Router {
 
   // Call it for each command that the caller is willing to refuse. The shares of DestinationLimiter
   // are kept current while the calls continue, and old reads of a destination with a share below 1
-  // fail with ResourceExhausted. Returns whether there is such a destination.
-  bool watch_congestion();
+  // fail with ResourceExhausted, as do the requests that it refuses. Returns whether there is such
+  // a destination. For `is_lagging`, see DestinationLimiter::update_shares().
+  bool watch_congestion(bool is_lagging);
   // Returns the share of such commands that the leader of `key` can take. It is 1 while the shard
   // has no reachable leader, because its requests then wait here and load no node.
   double get_admitted_share(std::string_view key, RequestKind kind);
@@ -154,6 +155,7 @@ class Router {
   void schedule_expiry(MonotonicTime deadline);
   void expire_requests();
   RouterSample sample_requests() const;
+  bool is_destination_limited(const PendingRequest& request) const;
   void abandon_old_reads();
   void update_limiter();
   void query_route(const Route& route);
@@ -186,6 +188,7 @@ class Router {
   std::unique_ptr<Timer> limiter_timer_ = reactor_.create_timer([this] { update_limiter(); });
   MonotonicTime congestion_watch_end_time_;
   bool is_watching_congestion_ = false;
+  bool has_lagging_client_ = false;  // Since the last update of the shares.
 };
 
 }  // namespace hivegraph::kv

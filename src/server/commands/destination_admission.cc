@@ -10,11 +10,12 @@ using graph::SectionKind;
 
 // find_share(get_share) is called only under overload, because it builds and looks up keys.
 bool admit_request(Request& request, const auto& find_share) {
-  if (!request.sheds_by_destination()) [[likely]]
+  const SheddingState state = request.get_shedding_state();
+  if (state == SheddingState::Off) [[likely]]
     return true;
   Reactor& reactor = request.get_services().reactor;
   kv::Router& router = request.get_services().node.get_router(reactor.get_index());
-  if (!router.watch_congestion()) return true;
+  if (!router.watch_congestion(state == SheddingState::Lagging)) return true;
   const auto kind =
       request.get_command()->is_write() ? kv::RequestKind::Write : kv::RequestKind::Read;
   const double share =

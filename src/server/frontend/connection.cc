@@ -268,7 +268,8 @@ bool Connection::dispatch_command(Arguments arguments, size_t size_bytes) {
   }
   const bool is_write = command != nullptr && command->is_write();
   const bool has_unread_input =
-      !is_socket_drained_ || input_.get_unparsed().size() > size_bytes + max_read_size_bytes;
+      !is_socket_drained_ || (input_.get_unparsed().size() > size_bytes + max_read_size_bytes &&
+                              admission_.get_shedder().is_lagging());
   const CommandDeadlines deadlines = input_.find_deadlines(size_bytes);
   const Admission admission = admission_.decide_admission(
       command, {has_unread_input, is_output_blocked(), deadlines.receive_time},

@@ -277,10 +277,31 @@ TEST_F(FrontendTest, RefusesNothingOfBulkLoads) {
   EXPECT_EQ(serve_long_pipelines(5, "WRITE {} a\n"), 0);
 }
 
+TEST_F(FrontendTest, RefusesNothingOfPipelinesThatItHasReadWhole) {
+  EXPECT_EQ(serve_long_pipelines(5, "READ {} a\n"), 0);
+}
+
 TEST_F(FrontendTest, RefusesTheBacklogOfSustainedOverloadAndRecovers) {
-  EXPECT_GT(serve_long_pipelines(5, "READ {} a\n"), 5 * 10 * window_request_count);
+  // The padding keeps most of each pipeline in its socket.
+  const std::string command = "READ {}" + std::string(100, ' ') + "a\n";
+  EXPECT_GT(serve_long_pipelines(5, command), 5 * 10 * window_request_count);
   simulation_.run_for(2s);
   EXPECT_EQ(client_state_.shedding_counts.backlogged_count, 0);
+}
+
+TEST_F(FrontendTest, RefusesABacklogThatGrowsInTheInputBuffer) {
+  constexpr size_t round_count = 28;
+  constexpr size_t command_count = window_request_count * 3 / 2;
+  const std::string command = "READ {}" + std::string(52, ' ') + "a\n";
+  for (int index = 0; index < 4; ++index) connect_client();
+  for (size_t round = 0; round < round_count; ++round) {
+    for (TestClient& client : clients_) {
+      client.send_bytes(repeat_command(command, command_count));
+    }
+    simulation_.run_for(100ms);
+    complete_requests("a");
+  }
+  EXPECT_GT(clients_.front().count_replies('-'), window_request_count);
 }
 
 TEST_F(FrontendTest, CountsTheTimeInTheInputBufferAsLatency) {

@@ -26,10 +26,12 @@ class LaggingConnectionsTest : public testing::Test {
     }
   }
 
+  bool is_shedding() const { return shedders_.front().get_state() != SheddingState::Off; }
+
   // Returns the time until the connections shed by destination, or `duration`.
   Duration run_until_shedding(const Client& client, Duration duration) {
     const MonotonicTime start_time = now_;
-    while (now_ < start_time + duration && !shedders_.front().sheds_by_destination()) {
+    while (now_ < start_time + duration && !is_shedding()) {
       run_step(client);
     }
     return now_ - start_time;
@@ -70,11 +72,12 @@ class LaggingConnectionsTest : public testing::Test {
 TEST_F(LaggingConnectionsTest, ShedsSoonAfterClientsSendMoreThanIsAnswered) {
   open_connections(4);
   EXPECT_EQ(run_until_shedding(send_steadily(20), 10s), 10s);
-  EXPECT_LT(run_until_shedding(send_steadily(40), 10s), 700ms);
+  EXPECT_LT(run_until_shedding(send_steadily(40), 10s), 1300ms);
 }
 
-TEST_F(LaggingConnectionsTest, ShedsASlightOverloadToo) {
+TEST_F(LaggingConnectionsTest, ShedsASlightOverloadOnceItsBacklogTakesASecondToAnswer) {
   open_connections(4);
+  EXPECT_EQ(run_until_shedding(send_steadily(21), 19s), 19s);
   EXPECT_LT(run_until_shedding(send_steadily(21), 10s), 4s);
 }
 
@@ -84,8 +87,9 @@ TEST_F(LaggingConnectionsTest, ShedsWhileRefusalsContinueAndNoLonger) {
   for (int step = 0; step < 1000; ++step) {
     reactor_shedder_.record_refusal(now_);
     run_step(send_steadily(10));
-    ASSERT_TRUE(shedders_.front().sheds_by_destination());
+    ASSERT_TRUE(is_shedding());
   }
+  EXPECT_EQ(shedders_.front().get_state(), SheddingState::Continuing);
   for (int step = 0; step < ReactorShedder::quiet_duration / time_step; ++step) {
     run_step(send_steadily(10));
   }
@@ -125,26 +129,36 @@ TEST_F(LaggingConnectionsTest, DelaysTheBacklogOfAFailover) {
   EXPECT_EQ(run_until_shedding(send_steadily(15), 10s), 10s);
 }
 
+TEST_F(LaggingConnectionsTest, DelaysTheBacklogsOfEverLongerStalls) {
+  open_connections(4);
+  for (Duration stall = 50ms; stall < 2s; stall += stall / 4) {
+    reply_count_per_step_ = 0;
+    ASSERT_GE(run_until_shedding(send_steadily(10), stall), stall);
+    reply_count_per_step_ = 30;
+    for (; arrival_times_.size() > 100; run_step(send_steadily(10))) ASSERT_FALSE(is_shedding());
+  }
+}
+
 TEST_F(LaggingConnectionsTest, ShedsForAnExhaustedPoolOfUnpipelinedConnections) {
   open_connections(500);
   run_unpipelined_clients(/*latency=*/100ms, 5s);
-  EXPECT_FALSE(shedders_.front().sheds_by_destination());
+  EXPECT_FALSE(is_shedding());
   run_unpipelined_clients(/*latency=*/400ms, 2s);
-  EXPECT_TRUE(shedders_.front().sheds_by_destination());
+  EXPECT_TRUE(is_shedding());
   run_unpipelined_clients(/*latency=*/10ms, 2s);
-  EXPECT_FALSE(shedders_.front().sheds_by_destination());
+  EXPECT_FALSE(is_shedding());
 }
 
 TEST_F(LaggingConnectionsTest, DelaysASmallPoolAndOneThatAwaitsAFailover) {
   open_connections(100);
   run_unpipelined_clients(/*latency=*/1s, 10s);
-  EXPECT_FALSE(shedders_.front().sheds_by_destination());
+  EXPECT_FALSE(is_shedding());
   open_connections(2000);
   now_ += 2s;
   for (LoadShedder& shedder : shedders_) shedder.record_replies(now_, {.count = 1, .latency = 2s});
   for (int round = 0; round < 200; ++round) {
     run_unpipelined_clients(/*latency=*/10ms, 10ms);
-    ASSERT_FALSE(shedders_.front().sheds_by_destination());
+    ASSERT_FALSE(is_shedding());
   }
 }
 

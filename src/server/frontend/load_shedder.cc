@@ -18,11 +18,10 @@ constexpr Duration max_catch_up_duration = 5s;
 constexpr uint8_t min_overload_round_count = 3;
 
 constexpr Duration max_prompt_latency = 30ms;
-constexpr Duration min_lagging_latency = 150ms;
 // A finite pipeline or the backlog of an outage makes one step, because a step needs a reply. A
 // client with a limit reaches that in one or two.
 constexpr Duration min_growth_step_duration = 100ms;
-constexpr uint8_t min_growth_step_count = 5;
+constexpr uint8_t min_growth_step_count = 4;
 constexpr size_t min_growth_command_count = 8;
 constexpr size_t typical_command_bytes = 64;
 
@@ -42,8 +41,9 @@ void ReactorShedder::record_pooled_reply(MonotonicTime now, Duration latency) {
     const bool is_slow = period_latency_sum_ / min_pooled_connection_count >= elapsed;
     slow_period_count_ = is_slow ? slow_period_count_ + 1 : 0;
     if (slow_period_count_ >= min_slow_period_count) exhaustion_time_ = now;
-    is_pool_exhausted_ = slow_period_count_ >= min_slow_period_count ||
-                         (is_pool_exhausted_ && is_overload_current(exhaustion_time_, now));
+    if (exhaustion_time_ == now || pool_state_ != SheddingState::Off) {
+      pool_state_ = get_state_after(exhaustion_time_, now);
+    }
     period_start_time_ = now;
     period_latency_sum_ = {};
   }
@@ -51,7 +51,7 @@ void ReactorShedder::record_pooled_reply(MonotonicTime now, Duration latency) {
 }
 
 LoadShedder::~LoadShedder() {
-  set_counted_flag(is_lagging_, false, counts_.lagging_count);
+  set_lag_state(SheddingState::Off);
   set_counted_flag(is_backlogged_, false, counts_.backlogged_count);
 }
 
@@ -76,7 +76,7 @@ void LoadShedder::record_replies(MonotonicTime now, const Replies& replies) {
   if (is_pooled_) reactor_shedder_.record_pooled_reply(now, replies.latency);
   record_round_progress(now, replies);
   record_growth(now, replies);
-  check_lag_ended(now);
+  update_lag_state(now);
 }
 
 void LoadShedder::record_round_progress(MonotonicTime now, const Replies& replies) {
@@ -97,41 +97,56 @@ void LoadShedder::record_round_progress(MonotonicTime now, const Replies& replie
 }
 
 void LoadShedder::record_growth(MonotonicTime now, const Replies& replies) {
-  const size_t command_count =
-      replies.count + replies.pending_count + replies.unparsed_size_bytes / typical_command_bytes;
-  if (replies.latency <= max_prompt_latency || command_count == replies.count || is_bulk_load()) {
+  const size_t remaining_count =
+      replies.pending_count + replies.unparsed_size_bytes / typical_command_bytes;
+  if (replies.latency <= max_prompt_latency || remaining_count <= growth_command_count_ / 2 ||
+      is_bulk_load()) {
     growth_step_count_ = 0;
     growth_command_count_ = 0;
     return;
   }
+  growth_reply_count_ += replies.count;
+  // With the replies, this is constant for a client that limits its outstanding commands.
+  const size_t command_count = remaining_count + replies.count;
   if (now < growth_time_ + min_growth_step_duration ||
       command_count <
           growth_command_count_ + growth_command_count_ / 8 + min_growth_command_count) {
     return;
   }
+  if (growth_step_count_ == 0) {
+    growth_start_time_ = now;
+    growth_reply_count_ = 0;
+  }
   growth_time_ = now;
   growth_command_count_ = command_count;
   if (growth_step_count_ < min_growth_step_count) ++growth_step_count_;
-  const bool is_joining = counts_.lagging_count >= min_connection_count;
-  if (growth_step_count_ >= (is_joining ? min_joining_step_count : min_growth_step_count) &&
-      replies.latency >= min_lagging_latency) {
+  const Duration growth_duration = now - growth_start_time_;
+  const bool has_long_backlog =
+      growth_step_count_ == min_growth_step_count && growth_duration >= min_backlog_duration &&
+      1.0 * remaining_count * growth_duration >= 1.0 * growth_reply_count_ * min_backlog_duration;
+  if (has_long_backlog ||
+      (is_input_growing() && counts_.lagging_count >= min_connection_count && !is_lagging())) {
     start_lagging(now);
   }
 }
 
 void LoadShedder::start_lagging(MonotonicTime now) {
   lag_time_ = now;
-  set_counted_flag(is_lagging_, true, counts_.lagging_count);
+  set_lag_state(SheddingState::Lagging);
 }
 
-void LoadShedder::check_lag_ended(MonotonicTime now) {
-  if (is_lagging_ && !reactor_shedder_.is_overload_current(lag_time_, now)) {
-    set_counted_flag(is_lagging_, false, counts_.lagging_count);
-  }
+void LoadShedder::update_lag_state(MonotonicTime now) {
+  if (is_lagging()) set_lag_state(reactor_shedder_.get_state_after(lag_time_, now));
+}
+
+void LoadShedder::set_lag_state(SheddingState state) {
+  bool was_lagging = is_lagging();
+  lag_state_ = state;
+  set_counted_flag(was_lagging, is_lagging(), counts_.lagging_count);
 }
 
 void LoadShedder::record_no_backlog(MonotonicTime now) {
-  check_lag_ended(now);
+  update_lag_state(now);
   if (is_backlogged_ && now - full_window_time_ < recovery_duration) return;
   backlog_duration_ = {};
   set_counted_flag(is_backlogged_, false, counts_.backlogged_count);

@@ -16,6 +16,13 @@ struct SheddingCounts {
   std::atomic<size_t> backlogged_count = 0;
 };
 
+enum class SheddingState : uint8_t {
+  Off,
+  // The symptom has ended, perhaps only through refusals. They continue where they have begun.
+  Continuing,
+  Lagging,  // Refusals can begin for any congested destination.
+};
+
 // What the LoadShedders of one reactor share. Not thread-safe.
 class ReactorShedder {
  public:
@@ -25,16 +32,17 @@ class ReactorShedder {
   static constexpr int min_pooled_connection_count = 128;
 
   void record_refusal(MonotonicTime now) { refusal_time_ = now; }
-  // Whether the symptom that was last seen at `symptom_time` still permits refusals.
-  bool is_overload_current(MonotonicTime symptom_time, MonotonicTime now) const {
-    return now < std::max(symptom_time, refusal_time_) + quiet_duration;
+  // Returns the state that follows a symptom at `symptom_time`, unless it has been Off since.
+  SheddingState get_state_after(MonotonicTime symptom_time, MonotonicTime now) const {
+    if (now < symptom_time + quiet_duration) return SheddingState::Lagging;
+    return now < refusal_time_ + quiet_duration ? SheddingState::Continuing : SheddingState::Off;
   }
 
   // A connection without a long pipeline has received its last reply after `latency`.
   void record_pooled_reply(MonotonicTime now, Duration latency);
-  // True once `min_pooled_connection_count` such connections have waited at a time, each for
+  // Lagging once `min_pooled_connection_count` such connections have waited at a time, each for
   // `min_pooled_latency`, for a second. Their queue is then in the client, where it is invisible.
-  bool is_pool_exhausted() const { return is_pool_exhausted_; }
+  SheddingState get_pool_state() const { return pool_state_; }
 
  private:
   MonotonicTime refusal_time_;
@@ -42,7 +50,7 @@ class ReactorShedder {
   MonotonicTime period_start_time_;
   Duration period_latency_sum_{};
   int slow_period_count_ = 0;
-  bool is_pool_exhausted_ = false;
+  SheddingState pool_state_ = SheddingState::Off;
 };
 
 // Waiting suits a finite pipeline, a bulk load, a client that limits its outstanding commands, and
@@ -50,7 +58,9 @@ class ReactorShedder {
 // commands are refused only once several connections of the node, none of them a bulk load, are in
 // one of these states although they make progress:
 //
-// - Lagging: the unanswered input keeps growing. Commands for congested destinations are refused.
+// - Lagging: the unanswered input has grown for `min_backlog_duration`, and answering it would take
+//   as long again. Commands for congested destinations are refused. Stalls of any node do not cause
+//   this, however frequent, as long as the connection catches up between them.
 // - Backlogged: the window has stayed full, so no single destination is the cause. Any command
 //   beyond the window is refused too, which costs far less than finding its destination.
 class LoadShedder {
@@ -90,13 +100,15 @@ class LoadShedder {
   void record_no_backlog(MonotonicTime now);
 
   bool is_backlogged() const { return is_backlogged_; }
+  bool is_lagging() const { return lag_state_ != SheddingState::Off; }
   // Whether the client sends at a pace of its own, which is higher than that of the replies.
   bool is_input_growing() const { return growth_step_count_ >= min_joining_step_count; }
   // Whether a command for a congested destination is refused.
-  bool sheds_by_destination() const {
-    return (is_lagging_ ? counts_.lagging_count >= min_connection_count
-                        : is_pooled_ && reactor_shedder_.is_pool_exhausted()) &&
-           !is_bulk_load();
+  SheddingState get_state() const {
+    using enum SheddingState;
+    if (is_bulk_load()) return Off;
+    if (is_lagging()) return counts_.lagging_count >= min_connection_count ? lag_state_ : Off;
+    return is_pooled_ ? reactor_shedder_.get_pool_state() : Off;
   }
 
  private:
@@ -107,7 +119,8 @@ class LoadShedder {
   void record_round_progress(MonotonicTime now, const Replies& replies);
   void record_growth(MonotonicTime now, const Replies& replies);
   void start_lagging(MonotonicTime now);
-  void check_lag_ended(MonotonicTime now);
+  void update_lag_state(MonotonicTime now);
+  void set_lag_state(SheddingState state);
 
   SheddingCounts& counts_;
   ReactorShedder& reactor_shedder_;
@@ -119,13 +132,15 @@ class LoadShedder {
   // A round ends when the requests that were pending at its start have their replies.
   MonotonicTime round_start_time_;
   uint32_t round_pending_count_ = 0;
-  // A growth step is a new maximum of the unanswered commands since the last prompt reply.
+  // A growth step is a new maximum of the unanswered commands, since they last fell by half.
   uint32_t growth_command_count_ = 0;
+  uint64_t growth_reply_count_ = 0;  // Since the first step.
+  MonotonicTime growth_start_time_;
   MonotonicTime growth_time_;
   MonotonicTime lag_time_;
   uint8_t growth_step_count_ = 0;
   uint8_t consecutive_slow_round_count_ = 0;
-  bool is_lagging_ = false;
+  SheddingState lag_state_ = SheddingState::Off;
   bool is_backlogged_ = false;
   bool is_pooled_ = true;
   bool has_recorded_command_ = false;

@@ -143,8 +143,8 @@ OvertakenWrites& Request::get_overtaken_writes() const {
   return connection_->get_conflicts().get_overtaken_writes();
 }
 
-bool Request::sheds_by_destination() const {
-  return connection_->get_admission().get_shedder().sheds_by_destination();
+SheddingState Request::get_shedding_state() const {
+  return connection_->get_admission().get_shedder().get_state();
 }
 
 void Request::refuse_for_destination() {

@@ -114,8 +114,8 @@ class alignas(cache_line_size_bytes) Request : public ClaimSet {
   void release_claims();
   OvertakenWrites& get_overtaken_writes() const;
 
-  // See LoadShedder::sheds_by_destination(). The second call ends the request.
-  bool sheds_by_destination() const;
+  // See LoadShedder::get_state(). The second call ends the request.
+  SheddingState get_shedding_state() const;
   void refuse_for_destination();
 
   // Copies the arguments. A handler calls it before it returns if run_handler() is to follow.
