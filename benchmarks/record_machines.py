@@ -7,15 +7,16 @@ import lzma
 import os
 import statistics
 import time
+from base64 import b64encode
 from collections import Counter
 from collections.abc import Sequence
 from contextlib import suppress
 from itertools import pairwise
 from pathlib import Path
 from typing import Any
-from urllib.request import urlopen
+from urllib.request import Request, urlopen
 
-from deployment import HOST, REPLY_TIMEOUT_SECONDS, fetch_text
+from deployment import DEFAULT_USER, HOST, REPLY_TIMEOUT_SECONDS, fetch_text
 from time_breakdown import (
     decode_profile,
     format_nodes,
@@ -60,7 +61,8 @@ def read_machine_counters(device: str) -> dict[str, float]:
     ticks_per_second = os.sysconf("SC_CLK_TCK")
     disk = [int(field) for field in Path("/sys/class/block", device, "stat").read_text().split()]
     lines = Path("/proc/net/snmp").read_text().splitlines()
-    tcp = dict(zip(*(line.split() for line in lines if line.startswith("Tcp:")), strict=True))
+    names, values = (line.split() for line in lines if line.startswith("Tcp:"))
+    tcp = dict(zip(names, values, strict=True))
     return {
         "busy_seconds": (user + nice + system + interrupt + soft_interrupt) / ticks_per_second,
         "steal_seconds": steal / ticks_per_second,
@@ -73,9 +75,11 @@ def read_machine_counters(device: str) -> dict[str, float]:
     }
 
 
-def fetch_metrics(http_port: int) -> dict[str, float]:
+def fetch_metrics(http_port: int, password: str) -> dict[str, float]:
     """Omits the histograms."""
-    with urlopen(f"http://{HOST}:{http_port}/metrics", timeout=REPLY_TIMEOUT_SECONDS) as reply:
+    headers = {"Authorization": f"Basic {b64encode(f'{DEFAULT_USER}:{password}'.encode()).decode()}"}
+    request = Request(f"http://{HOST}:{http_port}/metrics", headers=headers)
+    with urlopen(request, timeout=REPLY_TIMEOUT_SECONDS) as reply:
         lines = reply.read().decode().splitlines()
     pairs = (line.rsplit(" ", 1) for line in lines if line and not line.startswith("#"))
     return {
@@ -87,6 +91,7 @@ def fetch_metrics(http_port: int) -> dict[str, float]:
 
 def record_samples(options: argparse.Namespace) -> None:
     """A sample lacks the server's values while that is down."""
+    password = options.password_file.read_text().strip()
     sample_count = 0
     while True:
         sample: dict[str, Any] = {
@@ -94,9 +99,9 @@ def record_samples(options: argparse.Namespace) -> None:
             "values": read_machine_counters(options.device),
         }
         with suppress(OSError):
-            sample["values"] |= fetch_metrics(options.http_port)
+            sample["values"] |= fetch_metrics(options.http_port, password)
             if sample_count % SAMPLES_PER_PROFILE == 0:
-                sample["profile"] = fetch_text(options.port, "ADMIN.PROFILE")
+                sample["profile"] = fetch_text(options.port, "ADMIN.PROFILE", password=password)
         print(json.dumps(sample), flush=True)
         sample_count += 1
         time.sleep(SAMPLE_INTERVAL_SECONDS - time.time() % SAMPLE_INTERVAL_SECONDS)
@@ -174,6 +179,7 @@ def parse_options() -> argparse.Namespace:
     record = commands.add_parser("record", help="print this machine's samples as JSON Lines")
     record.set_defaults(run_command=record_samples)
     record.add_argument("--http-port", type=int, required=True)
+    record.add_argument("--password-file", type=Path, required=True, help=f"of {DEFAULT_USER}")
     record.add_argument("--device", required=True, help="block device of the store, such as sda")
     report = commands.add_parser("report", help="print the tables of one run")
     report.set_defaults(run_command=print_report)
