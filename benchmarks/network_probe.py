@@ -3,6 +3,7 @@
 
 import argparse
 import json
+import math
 import random
 import socket
 import socketserver
@@ -49,13 +50,19 @@ def time_echo_ms(connection: socket.socket) -> float:
 
 
 def time_page_ms(connection: Any, vertex: int) -> float:
-    """Excludes the time that redis-py takes to encode the command and to parse the reply."""
+    """Excludes the time that redis-py takes to encode the command and to parse the reply.
+
+    An error reply counts as infinite latency.
+    """
     command = connection.pack_command(*PAGE_COMMAND, vertex)
     start_time = time.perf_counter()
     connection.send_packed_command(command)
     connection.can_read(REPLY_TIMEOUT_SECONDS)
     latency_ms = 1000 * (time.perf_counter() - start_time)
-    connection.read_response()
+    try:
+        connection.read_response()
+    except redis.ResponseError:
+        return math.inf
     return latency_ms
 
 
