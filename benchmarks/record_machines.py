@@ -77,7 +77,9 @@ def read_machine_counters(device: str) -> dict[str, float]:
 
 def fetch_metrics(http_port: int, password: str) -> dict[str, float]:
     """Omits the histograms."""
-    headers = {"Authorization": f"Basic {b64encode(f'{DEFAULT_USER}:{password}'.encode()).decode()}"}
+    headers = {
+        "Authorization": f"Basic {b64encode(f'{DEFAULT_USER}:{password}'.encode()).decode()}"
+    }
     request = Request(f"http://{HOST}:{http_port}/metrics", headers=headers)
     with urlopen(request, timeout=REPLY_TIMEOUT_SECONDS) as reply:
         lines = reply.read().decode().splitlines()
