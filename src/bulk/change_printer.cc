@@ -12,6 +12,7 @@
 #include <future>
 #include <nlohmann/json.hpp>
 
+#include "bulk/change_reader.h"
 #include "bulk/file.h"
 
 namespace hivegraph::bulk {
@@ -136,15 +137,6 @@ absl::Status end_incomplete_line() {
   char last_byte = '\n';
   std::ifstream(path).seekg(-1, std::ios::end).get(last_byte);
   return write_output(last_byte == '\n' ? "" : "\n");
-}
-
-// A node's wall clock can differ from the commit times by any amount. The result is positive, so
-// that the cursor is read at least once.
-uint64_t read_latest_commit_time_ms(client::Client& client) {
-  const client::Reply info = client.execute({"CHANGES.INFO"}, client::Retry::Always);
-  size_t index = 0;
-  while (info.get_element(index).get_string() != "latest_time") index += 2;
-  return std::max<uint64_t>(info.get_element(index + 1).get_unsigned(), 1);
 }
 
 }  // namespace

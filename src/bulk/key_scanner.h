@@ -15,7 +15,8 @@ class KeyScanner {
  public:
   using Rows = std::vector<std::pair<std::string, std::string>>;
 
-  explicit KeyScanner(client::Client& client) : client_(client) {}
+  explicit KeyScanner(client::Client& client, std::string start_key = "")
+      : client_(client), start_key_(std::move(start_key)) {}
 
   // Returns no rows only at the end, which it reaches even while clients append keys.
   Rows read_rows();

@@ -217,21 +217,38 @@ client::Reply read_partition_page(client::Client& client, client::Command comman
   return client.execute(command, client::Retry::Always);
 }
 
-// Adds a page of the partition's lists to `scanner`, and returns the next cursor or zero.
+// Adds a page of the partition's lists to `scanner`, and returns the next vertex hash or zero.
 uint64_t add_vertex_page(client::Client& client, const ScanRequest& request, Partition partition,
                          uint64_t cursor, ListScanner& scanner) {
   if (request.vertices) {
     const std::span<const uint64_t> vertices = *request.vertices;
-    const size_t start =
-        std::max<size_t>(cursor, vertices.size() * partition.index / partition.count);
-    const size_t end = vertices.size() * (partition.index + 1) / partition.count;
-    const size_t count = std::min(end - start, 4 * max_pipeline_depth);
-    for (const uint64_t vertex : vertices.subspan(start, count)) scanner.add_list(vertex);
-    return start + count == end ? 0 : start + count;
+    auto vertex = std::ranges::lower_bound(vertices, std::max(cursor, partition.get_first_hash()),
+                                           {}, mix_bits);
+    const auto end = std::ranges::upper_bound(vertices, partition.get_last_hash(), {}, mix_bits);
+    for (size_t count = 0; vertex != end && count < 4 * max_pipeline_depth; ++count) {
+      scanner.add_list(*vertex++);
+    }
+    return vertex == end ? 0 : mix_bits(*vertex);
   }
   const VertexPage page = read_vertex_page(client, request, cursor, partition);
   for (const uint64_t vertex : page.vertices) scanner.add_list(vertex);
   return page.next_cursor;
+}
+
+// Calls `visit` once with each index below `partition_count`, a multiple of partitions_per_worker.
+absl::Status visit_partition_indexes(
+    ClientPool& pool, size_t partition_count,
+    const std::function<absl::Status(client::Client&, size_t worker_index, size_t index)>& visit) {
+  const size_t group_count = partition_count / partitions_per_worker;
+  std::atomic<size_t> started_count = 0;
+  return pool.run_workers([&](client::Client& client, size_t worker_index) {
+    for (size_t order = 0; (order = started_count++) < partition_count;) {
+      // Concurrent scans span the whole key space, and so all shards.
+      const size_t index = order % group_count * partitions_per_worker + order / group_count;
+      RETURN_IF_ERROR(visit(client, worker_index, index));
+    }
+    return absl::OkStatus();
+  });
 }
 
 }  // namespace
@@ -269,15 +286,10 @@ absl::Status visit_partitions(
     const std::function<absl::Status(client::Client&, size_t worker_index, Partition)>& visit,
     Partition whole) {
   const size_t partition_count = partitions_per_worker * pool.size();
-  std::atomic<size_t> started_count = 0;
-  return pool.run_workers([&](client::Client& client, size_t worker_index) {
-    for (size_t order = 0; (order = started_count++) < partition_count;) {
-      // Concurrent scans span the whole key space, and so all shards.
-      const size_t index = order % pool.size() * partitions_per_worker + order / pool.size();
-      RETURN_IF_ERROR(visit(client, worker_index, whole.subdivide({index, partition_count})));
-    }
-    return absl::OkStatus();
-  });
+  return visit_partition_indexes(
+      pool, partition_count, [&](client::Client& client, size_t worker_index, size_t index) {
+        return visit(client, worker_index, whole.subdivide({index, partition_count}));
+      });
 }
 
 absl::Status scan_lists(client::Client& client, const ScanRequest& request,
@@ -290,28 +302,42 @@ absl::Status scan_lists(client::Client& client, const ScanRequest& request,
 
 absl::Status scan_all_lists(ClientPool& pool, const ScanRequest& request,
                             const BatchVisitor& visit_batch) {
-  if (request.vertices && request.vertices->empty()) return absl::OkStatus();
+  ScanPosition position;
+  return continue_scan(pool, request, visit_batch, position,
+                       std::chrono::steady_clock::time_point::max())
+      .status();
+}
+
+absl::StatusOr<bool> continue_scan(ClientPool& pool, const ScanRequest& request,
+                                   const BatchVisitor& visit_batch, ScanPosition& position,
+                                   std::chrono::steady_clock::time_point pause_time) {
+  if (request.vertices && request.vertices->empty()) return true;
+  if (position.empty()) position.resize(partitions_per_worker * pool.size());
   const BatchVisitor visit_unless_cancelled = [&](ScanBatch& batch) {
     return pool.is_cancelled() ? absl::CancelledError() : visit_batch(batch);
   };
   RangeQueue ranges;
-  const auto scan_partition = [&](client::Client& client, size_t worker_index,
-                                  Partition partition) {
+  std::atomic<bool> has_progress = false;
+  const auto scan_partition = [&](client::Client& client, size_t worker_index, size_t index) {
     ListScanner scanner(client, worker_index, request, ranges);
-    uint64_t cursor = 0;
-    do {
+    const Partition partition = request.partition.subdivide({index, position.size()});
+    auto& [cursor, is_finished] = position[index];
+    while (!is_finished &&
+           (!has_progress.exchange(true) || std::chrono::steady_clock::now() < pause_time)) {
       cursor = add_vertex_page(client, request, partition, cursor, scanner);
+      is_finished = cursor == 0;
       // The last long lists are left for all workers together.
       RETURN_IF_ERROR(
           scanner.scan_pending_lists(visit_unless_cancelled, ranges_per_list * pool.size()));
-    } while (cursor != 0);
+    }
     return absl::OkStatus();
   };
-  RETURN_IF_ERROR(visit_partitions(pool, scan_partition, request.partition));
-  return pool.run_workers([&](client::Client& client, size_t worker_index) {
+  RETURN_IF_ERROR(visit_partition_indexes(pool, position.size(), scan_partition));
+  RETURN_IF_ERROR(pool.run_workers([&](client::Client& client, size_t worker_index) {
     return ListScanner(client, worker_index, request, ranges)
         .scan_pending_lists(visit_unless_cancelled);
-  });
+  }));
+  return std::ranges::all_of(position, [](const auto& entry) { return entry.second; });
 }
 
 }  // namespace hivegraph::bulk

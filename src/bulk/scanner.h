@@ -1,6 +1,7 @@
 // Pipelined scans of many lists, in bounded memory. Export, verify and backup share them.
 #pragma once
 
+#include <chrono>
 #include <functional>
 #include <optional>
 #include <span>
@@ -23,7 +24,7 @@ struct ScanRequest {
   // keeps the first version, and takes memory for the neighbors of the lists in progress.
   bool skips_repeated_edges = false;
   bool with_all_links = false;  // See client::PageOptions.
-  // If present, scan_all_lists() needs no enumeration.
+  // If present, scan_all_lists() needs no enumeration. They ascend by hash.
   std::optional<std::span<const uint64_t>> vertices;
   Partition partition;  // The lists that scan_all_lists() enumerates.
 };
@@ -91,5 +92,15 @@ absl::Status scan_lists(client::Client& client, const ScanRequest& request,
 // exists throughout the scan is visited exactly once.
 absl::Status scan_all_lists(ClientPool& pool, const ScanRequest& request,
                             const BatchVisitor& visit_batch);
+
+// For each of the equal intervals of a scan, the hash of its next vertex and whether it has ended.
+// It is empty before the scan, and stays valid in another process and with another pool.
+using ScanPosition = std::vector<std::pair<uint64_t, bool>>;
+
+// Like scan_all_lists(), from `position`. After `pause_time`, it finishes the lists that it has
+// enumerated and advances `position` past them. Returns whether the scan has ended.
+absl::StatusOr<bool> continue_scan(ClientPool& pool, const ScanRequest& request,
+                                   const BatchVisitor& visit_batch, ScanPosition& position,
+                                   std::chrono::steady_clock::time_point pause_time);
 
 }  // namespace hivegraph::bulk

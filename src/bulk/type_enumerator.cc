@@ -64,6 +64,9 @@ absl::StatusOr<VerticesByType> enumerate_small_types(ClientPool& pool, size_t ty
     }
   };
   RETURN_IF_ERROR(visit_list_pages(pool, direction, {.with_empty = with_empty}, add_lists));
+  for (std::optional<std::vector<uint64_t>>& vertices : vertices_by_type) {
+    if (vertices) std::ranges::sort(*vertices, {}, mix_bits);
+  }
   return vertices_by_type;
 }
 

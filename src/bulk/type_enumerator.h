@@ -8,8 +8,8 @@
 
 namespace hivegraph::bulk {
 
-// For each edge type, in the order of EDGE.TYPES, the vertices that have a list. They are absent if
-// the type needs an enumeration of its own.
+// For each edge type, in the order of EDGE.TYPES, the vertices that have a list, by hash. They are
+// absent if the type needs an enumeration of its own.
 using VerticesByType = std::vector<std::optional<std::vector<uint64_t>>>;
 
 // An enumeration of one type reads the keys of all types, so this enumerates all at once. It omits

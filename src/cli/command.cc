@@ -54,6 +54,16 @@ CLI::App& add_command(CLI::App& parent, const std::string& name, const std::stri
   return command;
 }
 
+// CLI11's own conversion takes an empty value for none, and a leading zero for octal.
+CLI::Option* add_time_option(CLI::App& command, const std::string& name,
+                             std::optional<uint64_t>& time_ms, const std::string& description) {
+  const auto set_time = [name, &time_ms](const std::string& text) {
+    if (absl::SimpleAtoi(text, &time_ms.emplace())) return;
+    throw CLI::ValidationError(name, fmt::format("must be Unix milliseconds, got '{}'", text));
+  };
+  return command.add_option_function<std::string>(name, set_time, description)->type_name("MS");
+}
+
 CLI::Option* add_partition_option(CLI::App& command, bulk::Partition& partition) {
   const auto parse_partition = [&partition](const std::string& text) {
     constexpr size_t max_count = 4096;

@@ -5,6 +5,7 @@
 
 #include <CLI/CLI.hpp>
 #include <functional>
+#include <optional>
 #include <string>
 
 #include "bulk/partition.h"
@@ -26,6 +27,10 @@ CLI::App& add_command(CLI::App& parent, const std::string& name, const std::stri
 // something else, such as a URL, but that the kernel would take for a relative path.
 CLI::Validator require_local_file();  // Accepts "-", for standard input or output.
 CLI::Validator require_local_path();
+
+// Adds an option whose value is a time in Unix milliseconds.
+CLI::Option* add_time_option(CLI::App& command, const std::string& name,
+                             std::optional<uint64_t>& time_ms, const std::string& description);
 
 // Adds --partition I/N, for one of N processes that together do a job.
 CLI::Option* add_partition_option(CLI::App& command, bulk::Partition& partition);

@@ -5,20 +5,18 @@
 #include <absl/time/clock.h>
 #include <absl/time/time.h>
 
-#include <chrono>
 #include <map>
 #include <memory>
 #include <nlohmann/json.hpp>
 #include <optional>
 
-#include "bulk/backup/backup.h"
-#include "bulk/backup/restore.h"
 #include "bulk/edge_list/field.h"
 #include "bulk/exporter.h"
 #include "bulk/file.h"
 #include "bulk/importer.h"
 #include "bulk/purge.h"
 #include "bulk/verify/verifier.h"
+#include "cli/report_command.h"
 
 namespace hivegraph::cli {
 namespace {
@@ -26,10 +24,7 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 // The options of all data subcommands. Each one binds those that it takes.
-struct DataOptions {
-  client::ClientOptions connection;
-  size_t connection_count = 0;
-  bool json = false;
+struct DataOptions : ReportOptions {
   std::string path;
   std::string edge_type;
   std::string vertex;
@@ -44,20 +39,9 @@ struct DataOptions {
   bool keep = false;
   bool drop = false;
   std::string undo_output_path;
-  bool resume = false;
-};
-
-struct Report {
-  std::string text;
-  Json fields;
-  absl::Status status;  // An error that is returned after the report is printed.
 };
 
 using DataFunction = absl::StatusOr<Report> (*)(const DataOptions&);
-
-bulk::ClientPool open_pool(const DataOptions& options) {
-  return {options.connection, options.connection_count};
-}
 
 std::string format_time(uint64_t time_ms) {
   return absl::FormatTime("%Y-%m-%dT%H:%M:%SZ", absl::FromUnixMillis(static_cast<int64_t>(time_ms)),
@@ -137,7 +121,10 @@ absl::StatusOr<Report> run_export(const DataOptions& options) {
   bulk::ClientPool pool = open_pool(options);
   ASSIGN_OR_RETURN(const uint64_t count,
                    bulk::export_edges(pool, options.edge_type, options.partition, *file));
-  return Report{fmt::format("Exported {} edges", count), {{"edge_count", count}}};
+  return Report{fmt::format("Exported {} edges", count),
+                {{"edge_count", count}},
+                absl::OkStatus(),
+                /*uses_standard_error=*/bulk::is_standard_output(options.path)};
 }
 
 absl::StatusOr<Report> run_purge(const DataOptions& options) {
@@ -244,44 +231,6 @@ absl::StatusOr<Report> run_verify(const DataOptions& options) {
   return report;
 }
 
-Report create_backup_report(std::string_view action, const bulk::Manifest& manifest) {
-  const uint64_t key_count = manifest.key_value_file.record_count;
-  return {fmt::format("{} {} edges of {} types and {} keys", action, manifest.count_edges(),
-                      manifest.edge_types.size(), key_count),
-          {{"edge_count", manifest.count_edges()},
-           {"type_count", manifest.edge_types.size()},
-           {"key_count", key_count}}};
-}
-
-absl::StatusOr<Report> run_backup(const DataOptions& options) {
-  bulk::ClientPool pool = open_pool(options);
-  ASSIGN_OR_RETURN(const auto manifest, bulk::create_backup(pool, options.path));
-  return create_backup_report("Backed up", manifest);
-}
-
-absl::StatusOr<Report> run_restore(const DataOptions& options) {
-  ASSIGN_OR_RETURN(const auto manifest, bulk::validate_backup(options.path));
-  if (options.dry_run) return create_backup_report("Validated", manifest);
-  bulk::ClientPool pool = open_pool(options);
-  const auto mode = options.resume ? bulk::RestoreMode::Resume : bulk::RestoreMode::Start;
-  RETURN_IF_ERROR(bulk::restore_backup(pool, options.path, manifest, mode));
-  return create_backup_report("Restored", manifest);
-}
-
-absl::Status run_and_print_report(DataFunction run, const DataOptions& options) {
-  const auto start_time = std::chrono::steady_clock::now();
-  ASSIGN_OR_RETURN(Report report, run(options));
-  const std::chrono::duration<double> elapsed = std::chrono::steady_clock::now() - start_time;
-  report.fields["elapsed_seconds"] = elapsed.count();
-  report.text += fmt::format(" ({:.1f} s)", elapsed.count());
-  // An export to standard output must hold nothing but its rows.
-  const bool writes_rows = bulk::is_standard_output(options.path);
-  std::FILE* const stream = writes_rows ? stderr : stdout;
-  fmt::print(stream, "{}\n", options.json ? report.fields.dump(2) : report.text);
-  std::fflush(stream);
-  return report.status;
-}
-
 void add_import_options(CLI::App& command, DataOptions& options) {
   bulk::EdgeListOptions& format = options.import.format;
   const auto set_time_unit = [&format](const std::string& name) {
@@ -357,21 +306,13 @@ void add_purge_options(CLI::App& command, bulk::PurgeOptions& options) {
     }
     options.direction = name == "in" ? client::Direction::In : client::Direction::Out;
   };
-  // CLI11's own conversion takes an empty value for no bound, and a leading zero for octal.
-  const auto add_time_bound = [&](const char* name, std::optional<uint64_t>& time_ms,
-                                  const char* description) {
-    const auto set_time = [name, &time_ms](const std::string& text) {
-      if (absl::SimpleAtoi(text, &time_ms.emplace())) return;
-      throw CLI::ValidationError(name, fmt::format("must be Unix milliseconds, got '{}'", text));
-    };
-    command.add_option_function<std::string>(name, set_time, description)->type_name("MS");
-  };
   command.add_option("--type", options.edge_types, "Only this edge type; can be repeated")
       ->allow_extra_args(false);
   command.add_option_function<std::string>("--direction", set_direction,
                                            "Only the edges to (in) or from (out) the vertex");
-  add_time_bound("--since", options.since_ms, "Only edges with this time or a later one");
-  add_time_bound("--until", options.until_ms, "Only edges with this time or an earlier one");
+  add_time_option(command, "--since", options.since_ms, "Only edges with this time or a later one");
+  add_time_option(command, "--until", options.until_ms,
+                  "Only edges with this time or an earlier one");
   command.add_flag("--dry-run", options.is_dry_run, "Count the edges without removing them");
 }
 
@@ -381,15 +322,7 @@ void add_data_commands(CLI::App& app) {
   const auto options = std::make_shared<DataOptions>();
   const auto add_data_command = [&](const char* name, const char* description,
                                     DataFunction run) -> CLI::App& {
-    CLI::App& command =
-        add_command(app, name, description, [=] { return run_and_print_report(run, *options); });
-    command.add_flag("--json", options->json, "Print the result as JSON");
-    add_connection_options(command, options->connection);
-    command
-        .add_option("--connections", options->connection_count, "Default: two per server thread")
-        ->check(CLI::Range(1, 256))
-        ->group("Connection");
-    return command;
+    return add_report_command(app, name, description, *options, [=] { return run(*options); });
   };
 
   add_import_options(add_data_command("import", "Add the edges of edge-list files", run_import),
@@ -428,20 +361,6 @@ void add_data_commands(CLI::App& app) {
   verify.add_option("--undo", options->path, "Reverse the changes in this undo file")
       ->check(CLI::ExistingFile)
       ->excludes(repair);
-
-  CLI::App& backup =
-      add_data_command("backup", "Back up edges, types and keys, online", run_backup);
-  backup.add_option("DIR", options->path, "New or empty directory")
-      ->required()
-      ->check(require_local_path());
-
-  CLI::App& restore =
-      add_data_command("restore", "Load a backup into an empty cluster", run_restore);
-  restore.add_option("DIR", options->path, "Directory that backup wrote")
-      ->required()
-      ->check(require_local_path());
-  restore.add_flag("--resume", options->resume, "Complete an interrupted restore of this backup");
-  restore.add_flag("--dry-run", options->dry_run, "Check the backup without contacting a cluster");
 }
 
 }  // namespace hivegraph::cli

@@ -33,6 +33,7 @@ int run_command_line(int argument_count, char** arguments) {
 
   // Data subcommands.
   add_data_commands(app);
+  add_backup_commands(app);
   add_change_command(app);
 
   // Benchmark subcommands.

@@ -162,7 +162,7 @@ def test_damaged_backup_is_refused_before_any_write(backup_directory, start_clus
         ("manifest.json", None, "incomplete"),
         ("manifest.json", lambda content: content[:-10], "damaged"),
         ("manifest.json", replace_fields(edge_types=[]), "checksum mismatch"),
-        ("manifest.json", replace_fields(format_version=2), "format_version must be 1, got 2"),
+        ("manifest.json", replace_fields(format_version=3), "must be in [1, 2], got 3"),
         (edge_file_name, None, "No such file"),
         (edge_file_name, flip_middle_bit, "damaged"),
         ("keys.gz", lambda content: content[:-1], "damaged"),

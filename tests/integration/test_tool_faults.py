@@ -118,7 +118,7 @@ def test_backup_ends_while_greater_keys_are_appended(start_cluster, tmp_path):
     with start_proxy(node.port, append_key, hide_nodes) as port:
         run_hivegraph("backup", tmp_path, "--address", f"{HOST}:{port}")
     assert len(keys) / 4 < next(numbers) < 1000
-    content = gzip.decompress((tmp_path / "keys.gz").read_bytes())
+    content = b"".join(gzip.decompress(path.read_bytes()) for path in tmp_path.glob("keys*.gz"))
     for key in keys:
         assert len(key).to_bytes(4, "little") + key + (1 << 20).to_bytes(4, "little") in content
 

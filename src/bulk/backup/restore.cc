@@ -1,97 +1,22 @@
 #include "bulk/backup/restore.h"
 
-#include <random>
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_set.h>
 
+#include <algorithm>
+
+#include "base/containers.h"
 #include "base/progress.h"
 #include "bulk/backup/block_file.h"
+#include "bulk/backup/edge_overlay.h"
 #include "bulk/edge_loader.h"
-#include "bulk/key_scanner.h"
-#include "bulk/scanner.h"
-#include "bulk/type_enumerator.h"
+#include "hivegraph/graph.h"
 
 namespace hivegraph::bulk {
 namespace {
 
-namespace fs = std::filesystem;
-
-constexpr std::string_view claim_prefix = "starting:";
-
-absl::Status create_not_empty_error(std::string_view content) {
-  return absl::FailedPreconditionError(fmt::format("the cluster is not empty: it has {}", content));
-}
-
-absl::Status check_cluster_is_empty(ClientPool& pool) {
-  client::Client& client = pool.get_control_client();
-  const std::vector<std::string> edge_types = client::get_edge_types(client);
-  ASSIGN_OR_RETURN(const VerticesByType sources,
-                   enumerate_small_types(pool, edge_types.size(), client::Direction::Out));
-  for (size_t index = 0; index < edge_types.size(); ++index) {
-    const ScanRequest request{.edge_type = edge_types[index], .vertices = sources[index]};
-    RETURN_IF_ERROR(scan_all_lists(pool, request, [&](const ScanBatch& batch) {
-      if (batch.link_count == 0) return absl::OkStatus();
-      return create_not_empty_error(fmt::format("edges of type '{}'", request.edge_type));
-    }));
-  }
-  const std::string record_key(unfinished_restore_key);
-  const bool has_keys =
-      find_first_key(client, "", record_key) || find_first_key(client, record_key + '\0', "");
-  return has_keys ? create_not_empty_error("key-value data") : absl::OkStatus();
-}
-
-std::optional<std::string> read_recorded_checksum(client::Client& client) {
-  const client::Reply reply =
-      client.execute({"KV.GET", std::string(unfinished_restore_key)}, client::Retry::Always);
-  if (reply.type == client::ReplyType::Null) return std::nullopt;
-  return reply.get_string();
-}
-
-client::Reply write_restore_record(client::Client& client, const client::Command& command) {
-  client::Reply reply = client.execute(command, client::Retry::Always);
-  client.wait_for_unanswered_writes();
-  return reply;
-}
-
-absl::Status check_restore_is_recorded(client::Client& client, const std::string& checksum) {
-  const std::optional<std::string> recorded_checksum = read_recorded_checksum(client);
-  if (!recorded_checksum || recorded_checksum->starts_with(claim_prefix)) {
-    return absl::FailedPreconditionError(
-        "the cluster has no unfinished restore; without --resume, restore loads an empty cluster");
-  }
-  if (recorded_checksum->starts_with(checksum)) return absl::OkStatus();
-  return create_not_empty_error(
-      fmt::format("an unfinished restore of another backup, whose manifest has checksum {}, not {}",
-                  *recorded_checksum, checksum));
-}
-
-// Another restore can start and finish between the first check and the record. The record is
-// therefore a claim until a second check has passed. --resume refuses a claim, and a later restore
-// takes it over, because its process can have been killed.
-absl::Status record_restore_start(ClientPool& pool, const std::string& checksum) {
-  client::Client& client = pool.get_control_client();
-  const std::optional<std::string> record = read_recorded_checksum(client);
-  if (record && !record->starts_with(claim_prefix)) {
-    RETURN_IF_ERROR(check_restore_is_recorded(client, checksum));
-    return create_not_empty_error("an unfinished restore of this backup; --resume completes it");
-  }
-  RETURN_IF_ERROR(check_cluster_is_empty(pool));
-  const std::string key(unfinished_restore_key);
-  const std::string claim = fmt::format("{}{}", claim_prefix, std::random_device()());
-  write_restore_record(client, record ? client::Command{"KV.CAS", key, *record, claim}
-                                      : client::Command{"KV.PUT", key, claim, "NX"});
-  absl::Status status = check_cluster_is_empty(pool);
-  absl::Status conflict = create_not_empty_error("another restore, which has just started");
-  if (read_recorded_checksum(client) != claim) return conflict;
-  if (!status.ok()) {
-    write_restore_record(client, {"KV.DELETE", key});
-    return status;
-  }
-  // After a retry, only the claim in the record tells this restore's write from another's.
-  const std::string owned_record = checksum + claim;
-  write_restore_record(client, {"KV.CAS", key, claim, owned_record});
-  if (read_recorded_checksum(client) != owned_record) return conflict;
-  write_restore_record(client, {"KV.CAS", key, owned_record, checksum});
-  return absl::OkStatus();
-}
+constexpr size_t max_key_batch_count = 10'000;
+constexpr size_t max_key_batch_bytes = 4 * mebibyte;
 
 void create_edge_type(client::Client& client, const EdgeTypeBackup& edge_type) {
   const auto has_index = [&](const auto& entry) { return entry.second == edge_type.index; };
@@ -108,62 +33,247 @@ void create_edge_type(client::Client& client, const EdgeTypeBackup& edge_type) {
   client.execute({"EDGE.CREATETYPE", edge_type.name}, client::Retry::Always);
 }
 
-absl::Status restore_edges(ClientPool& pool, const fs::path& directory,
-                           const EdgeTypeBackup& edge_type, ProgressReporter& progress) {
-  if (!check_edge_type_exists(pool.get_control_client(), edge_type.name).ok()) {
-    create_edge_type(pool.get_control_client(), edge_type);
+// Applies writes of keys in order. A batch holds only the last write of each key, and settles
+// before the next, because retries can reorder its commands.
+class KeyWriter {
+ public:
+  explicit KeyWriter(client::Client& client) : client_(client) {}
+
+  // Deletes the key if `value` is absent.
+  void write_key(std::string_view key, std::optional<std::string_view> value) {
+    commands_[std::string(key)] =
+        value ? client::Command{"KV.PUT", std::string(key), std::string(*value)}
+              : client::Command{"KV.DELETE", std::string(key)};
+    size_bytes_ += key.size() + value.value_or("").size();
+    if (commands_.size() >= max_key_batch_count || size_bytes_ >= max_key_batch_bytes) flush();
   }
-  EdgeLoader loader(
-      pool, edge_type.name, progress,
-      {.repeated_edges = RepeatedEdges::KeepFirstVersion, .allows_future_times = true});
-  const auto load_block = [&](ByteReader& reader) {
-    while (!reader.empty()) {
-      const EdgeRecord record = read_edge_record(reader);
-      if (reader.ok()) RETURN_IF_ERROR(loader.add_edge(record));
-    }
-    return absl::OkStatus();
-  };
-  // A file holds long runs of one key range, so reading one at a time would load only one shard.
-  RETURN_IF_ERROR(read_block_files(directory, edge_type.files, load_block));
-  return loader.finish().status();
+
+  void flush() {
+    std::vector<client::Command> commands;
+    commands.reserve(commands_.size());
+    for (auto& [key, command] : commands_) commands.push_back(std::move(command));
+    commands_.clear();
+    size_bytes_ = 0;
+    if (!commands.empty()) execute_all(client_, commands);
+    client_.wait_for_unanswered_writes();
+  }
+
+ private:
+  client::Client& client_;
+  absl::btree_map<std::string, client::Command> commands_;
+  size_t size_bytes_ = 0;
+};
+
+BackupCounts count_stored_records(const std::vector<BackupChain>& chains) {
+  BackupCounts counts;
+  for (const BackupChain& chain : chains) {
+    for (const BackupPart& backup : chain.backups) counts.add_manifest(backup.manifest);
+  }
+  return counts;
 }
 
-absl::Status restore_keys(client::Client& client, const fs::path& directory, const BackupFile& file,
-                          ProgressReporter& progress) {
-  return read_block_files(directory, {&file, 1}, [&](ByteReader& reader) {
-    std::vector<client::Command> commands;
-    while (!reader.empty()) {
-      commands.push_back(
-          {"KV.PUT", std::string(reader.read_string()), std::string(reader.read_string())});
+// The state that one process restores.
+class Restorer {
+ public:
+  Restorer(const RestoreSelection& selection, const std::vector<BackupChain>& chains)
+      : selection_(selection),
+        chains_(chains),
+        stored_counts_(count_stored_records(chains)),
+        overlay_(stored_counts_.change_count / selection.partition.count) {}
+
+  absl::StatusOr<RestoreSummary> check_backups() {
+    RETURN_IF_ERROR(read_changes(/*keeps_edges=*/false));
+    summary_.counts.edge_count = stored_counts_.edge_count;
+    summary_.counts.key_count = stored_counts_.key_count;
+    return summary_;
+  }
+
+  absl::StatusOr<RestoreSummary> load_cluster(ClientPool& pool, RestoreMode mode) {
+    RETURN_IF_ERROR(read_changes(/*keeps_edges=*/true));
+    client::Client& client = pool.get_control_client();
+    const RestoreProcess process = describe_process();
+    RETURN_IF_ERROR(record_restore_start(pool, process, mode).status());
+    const std::vector<std::string> existing_types = client::get_edge_types(client);
+    for (const EdgeTypeBackup& edge_type : edge_types_) {
+      if (!contains(existing_types, edge_type.name)) create_edge_type(client, edge_type);
     }
-    if (reader.ok()) progress.add_count(execute_all(client, commands).size());
-    client.wait_for_unanswered_writes();
+    const bool is_total_known = selection_.partition.count == 1 && stored_counts_.change_count == 0;
+    ProgressReporter progress(
+        "restore", "records",
+        is_total_known ? stored_counts_.edge_count + stored_counts_.key_count : 0);
+    for (const std::string& edge_type : process.edge_types) {
+      RETURN_IF_ERROR(write_edges(pool, edge_type, progress));
+    }
+    if (has_keys()) RETURN_IF_ERROR(write_keys(client, progress));
+    const uint64_t expected_count =
+        stored_counts_.edge_count + (has_keys() ? stored_counts_.key_count : 0);
+    if (read_count_ != expected_count) {
+      return absl::DataLossError(fmt::format("{} is damaged: expected {} records, got {}",
+                                             selection_.directories.front().string(),
+                                             expected_count, read_count_));
+    }
+    summary_.awaits_other_partitions = !record_restore_end(client, process);
+    return summary_;
+  }
+
+ private:
+  bool has_keys() const { return selection_.partition.index == 0; }
+
+  absl::Status read_changes(bool keeps_edges) {
+    absl::flat_hash_set<std::string> changed_types;
+    for (const BackupChain& chain : chains_) {
+      const auto add_change = [&](const Change& change) {
+        const bool is_edge = graph::is_edge_operation(change.operation);
+        if (is_edge && !selection_.partition.contains_vertex(change.edge.source)) {
+          return absl::OkStatus();
+        }
+        if (change.commit_time_ms <= chain.until_ms) {
+          ++summary_.counts.change_count;
+          if (is_edge && keeps_edges) overlay_.add_change(change);
+          if (is_edge || change.operation == ChangeOperation::CreateType) {
+            changed_types.emplace(change.name);
+          }
+        } else if (change.operation == ChangeOperation::Purge) {
+          summary_.later_purges.push_back(
+              {change.edge.source, change.commit_time_ms, std::string(change.value)});
+        }
+        return absl::OkStatus();
+      };
+      for (const auto& [directory, manifest] : chain.backups) {
+        if (!manifest.changes) continue;
+        RETURN_IF_ERROR(read_change_files(directory, manifest.changes->edge_files, add_change));
+        if (!has_keys()) continue;
+        RETURN_IF_ERROR(read_change_files(directory, manifest.changes->other_files, add_change));
+      }
+    }
+    summary_.until_ms = std::ranges::min(chains_, {}, &BackupChain::until_ms).until_ms;
+    select_types(changed_types);
     return absl::OkStatus();
-  });
-}
+  }
+
+  // A failed EDGE.CREATETYPE can have a record too, so only the types of the manifests count.
+  void select_types(const absl::flat_hash_set<std::string>& changed_types) {
+    absl::flat_hash_set<std::string> names;
+    for (const BackupChain& chain : chains_) {
+      for (const auto& [directory, manifest] : chain.backups) {
+        const bool has_ended = !manifest.changes || manifest.changes->end_time_ms <= chain.until_ms;
+        for (const EdgeTypeBackup& edge_type : manifest.edge_types) {
+          if ((has_ended || changed_types.contains(edge_type.name)) &&
+              names.insert(edge_type.name).second) {
+            edge_types_.push_back({.name = edge_type.name, .index = edge_type.index});
+          }
+        }
+      }
+    }
+    summary_.type_count = edge_types_.size();
+  }
+
+  RestoreProcess describe_process() const {
+    RestoreProcess process{selection_.partition};
+    for (const BackupChain& chain : chains_) {
+      for (const BackupPart& backup : chain.backups) process.checksum += backup.manifest.checksum;
+    }
+    const Manifest& manifest = chains_.front().get_full_manifest();
+    if (selection_.until_ms || process.checksum != manifest.checksum) {
+      process.checksum =
+          compute_checksum(fmt::format("{} {}", process.checksum, selection_.until_ms.value_or(0)));
+    }
+    // The processes of a backup with several parts need not have any manifest in common.
+    process.job_checksum = compute_checksum(fmt::format(
+        "{} {} {} {} {}", manifest.partition.count == 1 ? process.checksum : manifest.cluster_id,
+        manifest.partition.count, chains_.front().backups.size(), selection_.until_ms.value_or(0),
+        selection_.partition.count));
+    for (const EdgeTypeBackup& edge_type : edge_types_)
+      process.edge_types.push_back(edge_type.name);
+    return process;
+  }
+
+  absl::Status read_scanned_edges(const std::string& edge_type, EdgeVisitor visit_edge) {
+    const auto read_block = [&](ByteReader& reader) {
+      while (!reader.empty()) {
+        const EdgeRecord record = read_edge_record(reader);
+        ++read_count_;
+        if (!reader.ok() || !selection_.partition.contains_vertex(record.edge.source)) continue;
+        ++summary_.counts.edge_count;
+        RETURN_IF_ERROR(visit_edge(record));
+      }
+      return absl::OkStatus();
+    };
+    for (const BackupChain& chain : chains_) {
+      const auto& [directory, manifest] = chain.backups.front();
+      const auto backup = std::ranges::find(manifest.edge_types, edge_type, &EdgeTypeBackup::name);
+      if (backup == manifest.edge_types.end()) continue;
+      // A file holds long runs of one key range, so reading one at a time would load only one
+      // shard.
+      RETURN_IF_ERROR(read_block_files(directory, backup->files, read_block));
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status read_edges(const std::string& edge_type, EdgeVisitor visit_edge) {
+    return overlay_.merge_edges(
+        edge_type, [&](EdgeVisitor visit) { return read_scanned_edges(edge_type, visit); },
+        visit_edge);
+  }
+
+  absl::Status write_edges(ClientPool& pool, const std::string& edge_type,
+                           ProgressReporter& progress) {
+    EdgeLoader loader(pool, edge_type, progress,
+                      {.repeated_edges = RepeatedEdges::KeepFirstVersion,
+                       .allows_future_times = true,
+                       .loader_count = selection_.partition.count});
+    RETURN_IF_ERROR(
+        read_edges(edge_type, [&](const EdgeRecord& record) { return loader.add_edge(record); }));
+    return loader.finish().status();
+  }
+
+  absl::Status write_keys(client::Client& client, ProgressReporter& progress) {
+    const BackupChain& chain = chains_.front();
+    KeyWriter writer(client);
+    const auto write_block = [&](ByteReader& reader) {
+      while (!reader.empty()) {
+        const std::string_view key = reader.read_string();
+        const std::string_view value = reader.read_string();
+        if (reader.ok()) writer.write_key(key, value);
+        ++read_count_;
+        ++summary_.counts.key_count;
+        progress.add_count(1);
+      }
+      return absl::OkStatus();
+    };
+    RETURN_IF_ERROR(read_block_files(chain.backups.front().directory,
+                                     chain.get_full_manifest().key_value_files, write_block));
+    const auto write_change = [&](const Change& change) {
+      if (change.commit_time_ms > chain.until_ms) return absl::OkStatus();
+      if (change.operation == ChangeOperation::Put) writer.write_key(change.name, change.value);
+      if (change.operation == ChangeOperation::Delete) writer.write_key(change.name, std::nullopt);
+      progress.add_count(1);
+      return absl::OkStatus();
+    };
+    for (const auto& [directory, manifest] : chain.backups) {
+      if (!manifest.changes) continue;
+      RETURN_IF_ERROR(read_change_files(directory, manifest.changes->other_files, write_change));
+    }
+    writer.flush();
+    return absl::OkStatus();
+  }
+
+  const RestoreSelection& selection_;
+  const std::vector<BackupChain>& chains_;
+  const BackupCounts stored_counts_;
+  EdgeOverlay overlay_;
+  std::vector<EdgeTypeBackup> edge_types_;  // Those that existed at the restored time.
+  uint64_t read_count_ = 0;                 // Of scanned records, including other partitions'.
+  RestoreSummary summary_;
+};
 
 }  // namespace
 
-absl::Status restore_backup(ClientPool& pool, const fs::path& directory, const Manifest& manifest,
-                            RestoreMode mode) {
-  client::Client& client = pool.get_control_client();
-  const std::string checksum = manifest.compute_checksum();
-  if (mode == RestoreMode::Start) RETURN_IF_ERROR(record_restore_start(pool, checksum));
-  // Of concurrent restores, only those of the recorded backup continue.
-  RETURN_IF_ERROR(check_restore_is_recorded(client, checksum));
-
-  const uint64_t record_count = manifest.count_edges() + manifest.key_value_file.record_count;
-  ProgressReporter progress("restore", "records", record_count);
-  for (const EdgeTypeBackup& edge_type : manifest.edge_types) {
-    RETURN_IF_ERROR(restore_edges(pool, directory, edge_type, progress));
-  }
-  RETURN_IF_ERROR(restore_keys(client, directory, manifest.key_value_file, progress));
-  if (progress.get_count() != record_count) {
-    return absl::DataLossError(fmt::format("{} is damaged: expected {} records, got {}",
-                                           directory.string(), record_count, progress.get_count()));
-  }
-  write_restore_record(client, {"KV.DELETE", std::string(unfinished_restore_key)});
-  return absl::OkStatus();
+absl::StatusOr<RestoreSummary> restore_backup(ClientPool* pool, const RestoreSelection& selection,
+                                              const std::vector<BackupChain>& chains,
+                                              RestoreMode mode) {
+  Restorer restorer(selection, chains);
+  return pool == nullptr ? restorer.check_backups() : restorer.load_cluster(*pool, mode);
 }
 
 }  // namespace hivegraph::bulk

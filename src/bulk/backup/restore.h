@@ -1,24 +1,34 @@
 #pragma once
 
-#include <filesystem>
-#include <string_view>
+#include <cstdint>
+#include <string>
+#include <vector>
 
-#include "bulk/backup/manifest.h"
+#include "bulk/backup/backup_chain.h"
+#include "bulk/backup/restore_record.h"
 #include "bulk/client_pool.h"
 
 namespace hivegraph::bulk {
 
-// From before a restore's first write until after its last, this key holds the checksum of the
-// backup's manifest. Backups omit it.
-inline constexpr std::string_view unfinished_restore_key = "__hivegraph__:unfinished-restore";
-
-enum class RestoreMode : uint8_t {
-  Start,   // Requires a cluster without edges and keys.
-  Resume,  // Requires that the cluster has an unfinished restore of the same backup.
+struct RecordedPurge {
+  uint64_t vertex = 0;
+  uint64_t commit_time_ms = 0;
+  std::string filters;  // JSON.
 };
 
-// Loads the backup for which validate_backup() returned `manifest`.
-absl::Status restore_backup(ClientPool& pool, const std::filesystem::path& directory,
-                            const Manifest& manifest, RestoreMode mode);
+struct RestoreSummary {
+  BackupCounts counts;  // Of the selected records.
+  size_t type_count = 0;
+  // Every change up to it is applied. Zero for a backup without changes.
+  uint64_t until_ms = 0;
+  std::vector<RecordedPurge> later_purges;  // The restored state precedes them.
+  bool awaits_other_partitions = false;
+};
+
+// Loads the `chains` that validate_chains() returned for `selection`. If `pool` is null, it only
+// reads their changes.
+absl::StatusOr<RestoreSummary> restore_backup(ClientPool* pool, const RestoreSelection& selection,
+                                              const std::vector<BackupChain>& chains,
+                                              RestoreMode mode);
 
 }  // namespace hivegraph::bulk

@@ -1,6 +1,7 @@
 // One change of the change stream. This is a stored format; see docs/changes.md.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <string>
 #include <string_view>
@@ -19,6 +20,9 @@ enum class ChangeOperation : uint8_t {
   CreateType,  // The key is the type's name.
   Purge,       // The source is the vertex, and the value describes the filters.
 };
+
+inline constexpr auto change_operation_names = std::to_array<std::string_view>(
+    {"add", "update", "remove", "put", "delete", "createtype", "purge"});
 
 constexpr bool is_edge_operation(ChangeOperation operation) {
   return operation <= ChangeOperation::Remove;

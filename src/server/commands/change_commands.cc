@@ -61,11 +61,9 @@ class TypeNames {
 };
 
 void write_record(ReplyWriter& writer, const graph::ChangeRecord& record, TypeNames& types) {
-  constexpr auto operation_names = std::to_array<std::string_view>(
-      {"add", "update", "remove", "put", "delete", "createtype", "purge"});
   const graph::ChangeDetails details = graph::ChangeDetails::parse_details(record.details);
   writer.write_array_header(10);
-  writer.write_bulk_string(operation_names.at(static_cast<size_t>(record.operation)));
+  writer.write_bulk_string(graph::change_operation_names.at(static_cast<size_t>(record.operation)));
   if (graph::is_edge_operation(record.operation)) {
     writer.write_bulk_string(types.find_name(record.edge.type));
     writer.write_bulk_decimal(format_as(record.edge.source));

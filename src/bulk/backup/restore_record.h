@@ -1,0 +1,39 @@
+// The key by which a restore excludes others from its cluster, and by which it resumes.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "bulk/client_pool.h"
+#include "bulk/partition.h"
+
+namespace hivegraph::bulk {
+
+// It exists from before a restore's first write until after its last. Backups omit it.
+inline constexpr std::string_view unfinished_restore_key = "__hivegraph__:unfinished-restore";
+
+enum class RestoreMode : uint8_t {
+  Start,   // Requires a cluster without edges and keys, unless another process has just done so.
+  Resume,  // Requires that the cluster has an unfinished restore of the same backups.
+};
+
+// One process of a restore.
+struct RestoreProcess {
+  Partition partition;
+  std::string checksum;      // Of the manifests that it reads, and the time that it restores.
+  std::string job_checksum;  // Of what is equal in all processes.
+  std::vector<std::string> edge_types;
+};
+
+// Records the start of `process`, or checks that record. Returns the edge types of the process that
+// started first, which all processes therefore agree on.
+absl::StatusOr<std::vector<std::string>> record_restore_start(ClientPool& pool,
+                                                              const RestoreProcess& process,
+                                                              RestoreMode mode);
+
+// Returns whether all processes have finished, which deletes the record.
+bool record_restore_end(client::Client& client, const RestoreProcess& process);
+
+}  // namespace hivegraph::bulk
