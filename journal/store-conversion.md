@@ -50,7 +50,7 @@ Each was shown on real processes, with 36f6e7a or the fixed program as the contr
 | One bulk add takes 5,000 lists of a shard to 256 links, and a follower lacks it | Its translation of 18 MB holds every link of those lists, and crashed each leader that sent it. | A message can have 48 MiB. With 10,000 lists, the three nodes peaked at 374, 259 and 76 MiB. |
 | A table has damage that the old engine had recorded, and whose keys a recovery had replaced | The shard was damaged again: 1,687 of 2,000 lists were unavailable, against 4. | Recorded blocks and tables read as empty, as they did. New damage costs each block, not all keys between two. |
 | The only replica has undetected damage when it stops | The recovery after the conversion lacked 1,445 acknowledged adds to intact lists, against none. | The conversion refuses, and the earlier release recovers them. |
-| Each of three replicas has one other damaged block | The recovery lacked 1,450 of 2,000 logged adds, against none. Without those adds in the log, it lost nothing. | Open. |
+| Each of three replicas has one other damaged block | The recovery lacked 1,450 of 2,000 logged adds, against none. Without those adds in the log, it lost nothing. | See [untranslated entries](untranslated-entries.md). |
 | An interrupted `shard recover` has pooled entries | The next recovery applied them untranslated, and crashed. | The conversion removes the pool. |
 | A log with merges is replayed in steps | A merge preceded its right shard's entries, so the replay read the whole log: 214 MiB under a limit of 128. | 91 MiB; the old program took 83. |
 

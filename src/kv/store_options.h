@@ -14,6 +14,8 @@ class SliceStore;
 
 namespace hivegraph::kv {
 
+struct UntranslatedRun;
+
 // Memory sizes and rates are those of the whole node; its reactors get equal shares.
 struct StoreOptions {
   std::map<char, StateMachineFactory> key_spaces;  // By the first byte of their keys.
@@ -55,6 +57,10 @@ struct StoreOptions {
 
   size_t snapshot_bytes_per_second = 256 * mebibyte;
   size_t snapshot_chunk_size_bytes = 256 * kibibyte;
+
+  // Required for the recovery of a store that was converted from versions 1 to 6. Blocks; runs on
+  // any thread.
+  std::function<absl::Status(UntranslatedRun& run)> apply_untranslated_run;
 
   // Durably stores one file of the superseded replica `replica_name`. Blocks; runs on any thread.
   std::function<absl::Status(std::string_view replica_name, std::string_view file_name,

@@ -51,13 +51,16 @@ class CommandBuilder {
 // version, although each can raise the shard's.
 class Translator {
  public:
-  Translator(ShardState& state, MutableRows& rows, std::vector<std::string>& output)
+  // With `has_guesses`, it follows apply_graph_command(), and `output` is meaningless.
+  Translator(ShardState& state, MutableRows& rows, std::vector<std::string>& output,
+             bool* has_guesses = nullptr)
       : state_(state),
         range_(state.shard.get_descriptor().range),
         watermark_(state.legacy_progress.edge_index > 0 ? state.legacy_progress.expiry_watermark
                                                         : state.get_expiry_watermark()),
         rows_(rows),
-        output_(output) {}
+        output_(output),
+        has_guesses_(has_guesses) {}
 
   bool translate_command(std::string_view command) {
     if (load_value<Step>(command.data()) == Step::ConfirmById) {
@@ -82,6 +85,14 @@ class Translator {
   }
 
  private:
+  bool is_approximate() const { return has_guesses_ != nullptr && *has_guesses_; }
+
+  // Call it after a failed read. Returns whether the caller may guess its result.
+  bool begin_guess() {
+    if (has_guesses_ != nullptr) *has_guesses_ = true;
+    return is_approximate();
+  }
+
   // Returns the outcome of the command's edge, if it has one. Its mutations stay in `batch_`.
   Outcome apply_command(const auto&... parts) {
     std::string command;
@@ -171,13 +182,24 @@ class Translator {
   bool begin_write(const CommandHeader& old_header, const EdgeRecord& record,
                    std::string_view suffix) {
     const EdgeId edge = record.get_edge(old_header.type);
-    if (!range_.contains(record.get_key(edge.type, SectionKind::Index).view()) ||
-        state_.intents.find_index_intent(edge) != nullptr) {
-      return true;  // The command would change nothing.
+    if (!range_.contains(record.get_key(edge.type, SectionKind::Index).view())) return true;
+    uint64_t sender = old_header.sender;
+    if (const Intent* intent = state_.intents.find_index_intent(edge)) {
+      const BeginHeader request{
+          .sender = sender, .first_sequence = old_header.version, .expiry = old_header.expiry};
+      if (!is_approximate() || !is_new_key({request.expiry, request.first_sequence, sender},
+                                           get_request_key(request, record))) {
+        return true;  // The command would change nothing.
+      }
+      emit_command(view_bytes(CommandKind::ConfirmIntents), view_bytes(intent->id));
+      // If the edge was busy after all, the request is logged again, and must then apply again.
+      sender ^= mix_bits(static_cast<uint64_t>(intent->id));
     }
     ForwardList list(rows_, range_, state_.intents, edge.get_forward_list());
     std::optional<uint64_t> time_ms;
-    if (!list.load_list() || !list.find_time(edge.target, time_ms)) return false;
+    const bool is_readable = list.load_list() && list.find_time(edge.target, time_ms);
+    if (!is_readable && !begin_guess()) return false;
+    if (!is_readable && old_header.is_add == 0) time_ms = uint64_t{record.time_ms};
     const auto operation = choose_operation(old_header, edge, time_ms.has_value(), suffix);
     if (!operation) return false;
 
@@ -185,7 +207,7 @@ class Translator {
                              .ignores_seals = 1,
                              .type = edge.type,
                              .edge_count = 1,
-                             .sender = old_header.sender,
+                             .sender = sender,
                              .first_sequence = old_header.version,
                              .expiry = old_header.expiry};
     const EdgeObservation observation{time_ms.value_or(0),
@@ -264,8 +286,8 @@ class Translator {
     const Section section(record.get_edge(old_header.type).get_reverse_list());
     if (flags.is_restore != 0) {
       const std::optional<bool> is_present = SectionRows(rows_, section).has_links({link, link});
-      if (!is_present) return false;
-      edge.is_present = static_cast<uint64_t>(*is_present);
+      if (!is_present && !begin_guess()) return false;
+      edge.is_present = static_cast<uint64_t>(is_present.value_or(true));
     }
     const CommitHeader header{
         .flags = flags,
@@ -279,9 +301,15 @@ class Translator {
     return true;
   }
 
-  bool finalize_version(const CommandHeader& header, Decision decision, StepEdge edge) {
+  bool finalize_version(CommandHeader header, Decision decision, StepEdge edge) {
     ForwardList list(rows_, range_, state_.intents, {header.type, Direction::Out, edge.source});
-    if (can_undo_change(decision) && !list.load_list()) return false;
+    if (can_undo_change(decision) && !list.load_list() && !begin_guess()) return false;
+    if (is_approximate()) {
+      const Intent* intent =
+          state_.intents.find_index_intent(edge.get_record().get_edge(header.type));
+      if (intent != nullptr && intent->request.expiry == header.expiry)
+        header.version = intent->version;
+    }
     edge.is_indexed = static_cast<uint64_t>(list.is_indexed());
     const FinalizeHeader finalization{CommandKind::Finalize, decision,     header.type, 1,
                                       header.version,        header.expiry};
@@ -320,6 +348,7 @@ class Translator {
   const ClusterTime watermark_;
   MutableRows& rows_;
   std::vector<std::string>& output_;
+  bool* const has_guesses_;  // Null unless it may guess.
   storage::MutationBatch batch_;
 
   ByteBuffer fields_;  // Of a Begin.
@@ -336,6 +365,12 @@ class Translator {
 bool translate_graph_command(std::string_view command, ShardState& state, MutableRows& rows,
                              std::vector<std::string>& output) {
   return Translator(state, rows, output).translate_command(command);
+}
+
+void apply_graph_command(std::string_view command, ShardState& state, MutableRows& rows,
+                         bool& has_guesses) {
+  std::vector<std::string> output;
+  Translator(state, rows, output, &has_guesses).translate_command(command);
 }
 
 }  // namespace hivegraph::graph::legacy

@@ -86,4 +86,13 @@ class MutableRows : public storage::RowReader {
 [[nodiscard]] bool translate_graph_command(std::string_view command, ShardState& state,
                                            MutableRows& rows, std::vector<std::string>& output);
 
+// Applies `command` like that, but guesses that each write of a list that `rows` cannot read has
+// taken effect, and then sets `has_guesses`.
+//
+// A wrong guess shifts the IDs and versions of all later intents, so the log no longer shows which
+// of them are open. With `has_guesses`, a write therefore confirms the open intent of its edge and
+// takes effect. That loses no acknowledged write, but can apply one that had found its edge busy.
+void apply_graph_command(std::string_view command, ShardState& state, MutableRows& rows,
+                         bool& has_guesses);
+
 }  // namespace hivegraph::graph::legacy

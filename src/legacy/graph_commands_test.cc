@@ -27,8 +27,11 @@ class StorageRows final : public MutableRows {
   }
   std::optional<size_t> read_rows(const storage::PackedRange& range, storage::KeyOrder order,
                                   size_t limit, ByteBuffer& output) override {
+    if (range.prefix.starts_with(lost_prefix) && !lost_prefix.empty()) return std::nullopt;
     return rows_.read_rows(range, order, limit, output);
   }
+
+  std::string lost_prefix;
 
  private:
   TestStorage& storage_;
@@ -271,6 +274,42 @@ TEST_F(GraphCommandsTest, UnrepairedLossAcceptsWritesAndIsNoEvidenceUntilItsRepa
                call_service<LossPage>(&GraphService::read_losses, key).value().losses.back().id);
   report_loss();
   EXPECT_EQ(read_integrity().front(), Integrity::Lost);
+}
+
+// The first add finds its edge present, so the guess gives it an intent that it did not have.
+TEST_F(GraphCommandsTest, WrongGuessForALostListCostsNoWriteOfAnIntactList) {
+  constexpr EdgeType lost_type{99};
+  StorageRows rows(*this, get_shard().get_rows());
+  rows.lost_prefix =
+      Section(hash_vertex(edge.source), lost_type, SectionKind::Index).get_start_key();
+  const KeyRange range = get_shard().route.descriptor.range;
+  get_shard().route.descriptor.range.end = "h";  // It then has the lists of `lost_type` too.
+  bool has_guesses = false;
+  const auto apply = [&](std::string_view command) {
+    apply_graph_command(command, get_state(), rows, has_guesses);
+  };
+  const auto confirm_intent = [&](uint64_t id) {
+    apply(std::string(view_bytes(Step::ConfirmById)).append(view_bytes(id)));
+  };
+  std::string lost_add = format_write({.is_add = 1, .version = 1});
+  store_value(&lost_add[offsetof(CommandHeader, type)], lost_type);
+  apply(lost_add);
+  EXPECT_TRUE(has_guesses);
+  apply(format_write({.is_add = 1, .version = 10}, {2, 3}));
+  confirm_intent(1);
+  confirm_intent(2);
+  apply(format_write({.version = 20}, {3}));
+  confirm_intent(3);
+  apply(format_write({.is_add = 1, .version = 30}, {4}));
+  apply(format_write({.step = Step::Abort, .version = 1}, {4}));
+  get_shard().route.descriptor.range = range;
+
+  const auto has_link = [&](uint64_t target) {
+    const EdgeId id{.type = edge.type, .source = edge.source, .target = VertexId{target}};
+    return packed_rows.contains(
+        std::string(get_edge_key(id, time_ms, SectionKind::Forward).view()));
+  };
+  EXPECT_THAT((std::array{has_link(2), has_link(3), has_link(4)}), ElementsAre(true, false, false));
 }
 
 using GraphCommandsDeathTest = GraphCommandsTest;

@@ -111,8 +111,8 @@ class LogWriter {
   storage::AlignedBytes frame_ = storage::AlignedBytes(storage::max_frame_size_bytes);
 };
 
-// For replicas that have dropped entries. The earlier release can replay those without the damaged
-// keys, so it must do that if no other replica has them.
+// For replicas with untranslated entries. If no other replica has the damaged keys, a recovery must
+// guess the outcomes of their writes, and that of the earlier release guesses better.
 absl::Status validate_other_replicas(std::span<const OldReplica> replicas) {
   for (const OldReplica& replica : replicas) {
     const kv::ReplicaRecord& record = replica.stored->record;
@@ -231,7 +231,7 @@ absl::StatusOr<bool> LogConverter::translate_groups(std::span<const ShardGroup> 
   const size_t cache_bytes = context.memory_bytes / 4 / context.threads.thread_count;
   std::atomic<bool> are_logs_whole = true;
   RETURN_IF_ERROR(context.threads.run_jobs(groups.size(), [&](size_t index) {
-    ScratchRows rows(context.directory, context.engine, obsolete_changes, cache_bytes);
+    ScratchRows rows(context.directory, {{context.engine, obsolete_changes}}, cache_bytes);
     ASSIGN_OR_RETURN(const bool is_whole, translate_logs(replicas[index], rows, context.directory,
                                                          context.graph_options));
     if (is_whole) return absl::OkStatus();

@@ -32,8 +32,8 @@ class LogConverter {
   absl::Status open_log(FileSystem& file_system, const std::string& path);
 
   // Call it once the checkpoint's replicas have their converted rows. Moves all unapplied entries
-  // to the new log, and adds the replicas that only the log has. Returns whether no entry was
-  // dropped.
+  // to the new log, and adds the replicas that only the log has. Returns whether it has
+  // translated all entries.
   //
   // The new log ends at the position of the old one, and none of its segments has the name of an
   // old one. The records that detect a restored directory therefore stay true.

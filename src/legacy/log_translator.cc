@@ -5,7 +5,7 @@
 #include "graph/shard/graph_state_machine.h"
 #include "kv/key_value_service.h"
 #include "kv/key_value_state_machine.h"
-#include "kv/replica/entry_format.h"
+#include "kv/replica/untranslated_entries.h"
 #include "legacy/key_value_commands.h"
 #include "legacy/metadata_commands.h"
 #include "slices/image_editor.h"
@@ -109,10 +109,37 @@ class LogTranslator {
       RETURN_IF_ERROR(translate_replica(*replica));
     }
     for (const auto& [shard, record] : unclaimed_records_) {
-      if (!record->raft.entries.empty()) truncate_log(*record, 0);
+      if (!record->raft.entries.empty()) leave_untranslated(*record, 0);
     }
     RETURN_IF_ERROR(rows_.get_status());
     return are_logs_whole_;
+  }
+
+  absl::Status apply_run(kv::UntranslatedRun& run) {
+    ScratchShard& shard = create_shard({}, run.state);
+    HIVEGRAPH_CHECK(shard.machine != nullptr, "the commands of the metadata shard read no rows");
+    if (!run.machine_state.empty()) shard.machine->load_state(run.machine_state);
+    rows_.select_range(shard.get_range());
+    std::vector<std::string_view> commands;
+    for (const raft::Entry& entry : run.entries) {
+      const kv::EntryPayload payload = kv::parse_entry_payload(*entry.payload);
+      shard.position = entry.position;
+      shard.state.shard_time = std::max(shard.state.shard_time, payload.stamp);
+      kv::parse_commands(payload.body, commands);
+      for (const std::string_view command : commands) {
+        if (shard.graph_state != nullptr) {
+          graph::legacy::apply_graph_command(command, *shard.graph_state, rows_, run.has_guesses);
+        } else if (const auto translation =
+                       kv::legacy::translate_key_value_command(command, rows_)) {
+          apply_command(*translation, shard);  // A write of a lost key affects no other key.
+        }
+      }
+    }
+    run.state = shard.state;
+    run.machine_state = std::string(shard.machine->save_state());
+    run.changes = rows_.export_changes();
+    run.unreadable_ranges = rows_.list_unreadable_ranges();
+    return rows_.get_status();
   }
 
  private:
@@ -147,17 +174,18 @@ class LogTranslator {
       is_divided |= progress.edge_index > 0;
     }
     if (is_divided) RETURN_IF_ERROR(finish_divided_entry(replica, shard));
-    translate_log(record, shard);
+    if (shard.is_exact) translate_log(record, shard);
     return absl::OkStatus();
   }
 
-  // The other replicas translate the whole entry, and this one cannot.
+  // The other replicas translate the whole entry, and this one cannot. If it stays untranslated, a
+  // recovery repeats its first commands, which then count as duplicates.
   absl::Status finish_divided_entry(const OldReplica& replica, ScratchShard& shard) {
     auto& [record, machine_state, image] = *replica.stored;
     raft::PersistentState& raft = record.raft;
     // A snapshot could end inside an entry that had yet to arrive.
     if (raft.entries.empty() || raft.commit_index <= raft.base.index) {
-      truncate_log(record, 0);
+      leave_untranslated(record, 0);
       shard.is_exact = false;
       return absl::OkStatus();
     }
@@ -168,7 +196,7 @@ class LogTranslator {
       return absl::OkStatus();
     }
     if (!translate_entry(entry, shard, replica.applied_command_count)) {
-      truncate_log(record, 0);
+      leave_untranslated(record, 0);
       shard.is_exact = false;
       return absl::OkStatus();
     }
@@ -187,26 +215,28 @@ class LogTranslator {
     for (size_t index = 0; index < entries.size(); ++index) {
       if (translate_entry(entries[index], shard, /*first_command_index=*/0)) continue;
       shard.is_exact = false;
-      truncate_log(record, index);
+      return leave_untranslated(record, index);
     }
   }
 
-  void truncate_log(kv::ReplicaRecord& record, size_t entry_count) {
-    raft::PersistentState& raft = record.raft;
+  // For the entries from `first_index` on.
+  void leave_untranslated(kv::ReplicaRecord& record, size_t first_index) {
+    const std::span entries = std::span(record.raft.entries).subspan(first_index);
     if (rows_.get_status().ok()) {
       log_error(
-          "shard {}: the replica awaits a snapshot, and drops {} entries that need data "
-          "which it lacks",
-          record.name.shard, raft.entries.size() - entry_count);
+          "shard {}: the replica awaits a snapshot, because its last {} entries need data that it "
+          "lacks",
+          record.name.shard, entries.size());
     }
-    if (!raft.entries.empty()) {
-      raft.hard_state.vote_floor =
-          std::max(raft.hard_state.vote_floor, raft.entries.back().position);
+    for (raft::Entry& entry : entries) {
+      std::optional<ControlCommand> command = parse_control(entry);
+      if (!command) continue;
+      if (command->kind == ControlKind::Split)
+        command->split_command = kv::untranslated_split_command;
+      entry.payload = kv::format_entry_payload(
+          {kv::parse_entry_payload(*entry.payload).stamp, PayloadKind::Control, encode(*command)});
     }
-    raft.hard_state.is_damaged |= record.state.has_value();
-    raft.entries.resize(entry_count);
-    const raft::Position last = raft.entries.empty() ? raft.base : raft.entries.back().position;
-    raft.commit_index = std::min(raft.commit_index, last.index);
+    record.raft.hard_state.is_damaged |= record.state.has_value();
     are_logs_whole_ = false;
   }
 
@@ -316,6 +346,15 @@ absl::StatusOr<bool> translate_logs(std::span<const OldReplica> replicas, Scratc
                                     slices::SliceDirectory& directory,
                                     const graph::GraphOptions& options) {
   return LogTranslator(rows, directory, options).translate_replicas(replicas);
+}
+
+absl::Status apply_untranslated_run(kv::UntranslatedRun& run, const graph::GraphOptions& options,
+                                    size_t cache_bytes) {
+  ScratchRows rows(run.directory, /*obsolete_rows=*/std::nullopt, cache_bytes);
+  run.rows.is_damaged = true;  // Its damage can be unknown so far.
+  rows.add_image(run.rows);
+  rows.set_lost_ranges(run.lost_ranges);
+  return LogTranslator(rows, run.directory, options).apply_run(run);
 }
 
 }  // namespace hivegraph::legacy

@@ -10,6 +10,7 @@
 
 #include "graph/graph_options.h"
 #include "graph/shard/property_types.h"
+#include "kv/persistence/untranslated_run.h"
 #include "kv/replica/records.h"
 #include "legacy/scratch_rows.h"
 
@@ -33,10 +34,14 @@ std::optional<RangeChange> find_range_change(const raft::Entry& entry);
 // `rows` must be new. An entry that the checkpoint has partly applied is finished, and leaves the
 // log.
 //
-// A log ends before the first entry that needs damaged or missing rows. The replica's vote still
-// covers the dropped entries, and it awaits a snapshot. Returns whether all logs are whole. Blocks.
+// From the first entry that needs damaged or missing rows on, a log stays untranslated, and its
+// replica awaits a snapshot. Returns whether it has translated all entries. Blocks.
 absl::StatusOr<bool> translate_logs(std::span<const OldReplica> replicas, ScratchRows& rows,
                                     slices::SliceDirectory& directory,
                                     const graph::GraphOptions& options);
+
+// Applies such entries for a recovery. It caches up to about `cache_bytes` of rows. Blocks.
+absl::Status apply_untranslated_run(kv::UntranslatedRun& run, const graph::GraphOptions& options,
+                                    size_t cache_bytes);
 
 }  // namespace hivegraph::legacy

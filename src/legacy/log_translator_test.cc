@@ -1,14 +1,14 @@
 #include "legacy/log_translator.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "base/codec.h"
 #include "kv/key_value_commands.h"
-#include "kv/replica/entry_format.h"
+#include "kv/replica/untranslated_entries.h"
 #include "legacy/key_value_commands.h"
 #include "legacy/row_converter.h"
 #include "legacy/testing/memory_engine.h"
+#include "slices/image_editor.h"
 #include "slices/testing/test_node.h"
 
 namespace hivegraph::legacy {
@@ -69,7 +69,7 @@ class LogTranslatorTest : public testing::Test {
                           ->image;
       }
     }
-    ScratchRows rows(*node_.directory, engine_, changes, mebibyte);
+    ScratchRows rows(*node_.directory, {{engine_, changes}}, mebibyte);
     return translate_logs(replicas, rows, *node_.directory, {}).value();
   }
 
@@ -84,6 +84,30 @@ class LogTranslatorTest : public testing::Test {
       }
     }
     return actions;
+  }
+
+  std::vector<bool> list_untranslated_flags(uint64_t id) {
+    std::vector<bool> flags;
+    std::ranges::transform(get_raft(id).entries, std::back_inserter(flags), kv::is_untranslated);
+    return flags;
+  }
+
+  // Applies the log of shard 1, which must be wholly untranslated, to `rows`.
+  kv::UntranslatedRun apply_untranslated_entries(slices::ShardImage rows) {
+    kv::UntranslatedRun run{.entries = get_raft(1).entries,
+                            .directory = *node_.directory,
+                            .rows = std::move(rows),
+                            .state = replicas_[1].record.state.value_or(kv::ShardState{})};
+    EXPECT_EQ(apply_untranslated_run(run, {}, mebibyte), absl::OkStatus());
+    return run;
+  }
+
+  static RowMap list_changes(const kv::UntranslatedRun& run) {
+    RowMap rows;
+    run.changes.visit_mutations([&](const storage::Mutation& mutation) {
+      rows[std::string(mutation.key)] = mutation.value;
+    });
+    return rows;
   }
 
   RowMap read_rows(uint64_t id) {
@@ -151,35 +175,46 @@ TEST_F(LogTranslatorTest, ReplicaAwaitsASnapshotIfItsDividedEntryHasNotArrived) 
   EXPECT_EQ(read_rows(1), (RowMap{{"ka", mark_value("stored")}}));
 }
 
-TEST_F(LogTranslatorTest, LogEndsBeforeAConditionOnADamagedKeyButTheVoteCoversTheRest) {
-  const raft::Position kept_position = append_writes(1, {{expiry, 1, {PutIfAbsent, "kb", "new"}}});
+TEST_F(LogTranslatorTest, LogStaysUntranslatedFromAConditionOnADamagedKey) {
+  append_writes(1, {{expiry, 1, {PutIfAbsent, "kb", "new"}}});
   append_writes(1, {{expiry, 2, {Delete, "ka"}}});
   const raft::Position last_position = append_control(1, {ControlKind::Split, "kc", ShardId{3}});
-  const raft::Position right_position = append_writes(3, {{expiry, 3, {Delete, "kd"}}});
+  append_writes(3, {{expiry, 3, {Delete, "kd"}}});
   EXPECT_FALSE(translate_all(/*applied_command_count=*/0, {{"ka", "kb"}}));
-  EXPECT_THAT(list_actions(1), ElementsAre(KeyValueAction::Put));
-  EXPECT_EQ(get_raft(1).commit_index, kept_position.index);
-  EXPECT_EQ(get_raft(1).hard_state.vote_floor, last_position);
+  EXPECT_THAT(list_untranslated_flags(1), ElementsAre(false, true, true));
+  EXPECT_EQ(get_raft(1).commit_index, last_position.index);
   EXPECT_TRUE(get_raft(1).hard_state.is_damaged);
-  EXPECT_THAT(list_actions(3), IsEmpty());
-  EXPECT_EQ(get_raft(3).hard_state.vote_floor, right_position);
+  EXPECT_THAT(list_untranslated_flags(3), ElementsAre(true));
   EXPECT_FALSE(get_raft(2).hard_state.is_damaged);
 }
 
-// Expected failure: the earlier release recovered such a write even if no replica was intact.
 TEST_F(LogTranslatorTest, KeepsAWriteOfAnIntactKeyThatFollowsOneOfADamagedKey) {
   append_writes(1, {{expiry, 1, {Delete, "ka"}}});
-  append_writes(1, {{expiry, 2, {Put, "kb", "acknowledged"}}});
+  append_writes(1, {{expiry, 2, {PutIfAbsent, "kb", "acknowledged"}}});
   translate_all(/*applied_command_count=*/0, {{"ka", "kb"}});
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list_actions(1), testing::Contains(KeyValueAction::Put)),
-                          "list_actions");
+  const kv::UntranslatedRun run = apply_untranslated_entries(replicas_[1].rows);
+  EXPECT_EQ(list_changes(run), (RowMap{{"kb", mark_value("acknowledged")}}));
+  EXPECT_THAT(run.unreadable_ranges, ElementsAre(KeyRange{"ka", std::string("ka") + '\0'}));
 }
 
-TEST_F(LogTranslatorTest, LogEndsAfterAMergeWithAShardThatLacksItsFreeze) {
+TEST_F(LogTranslatorTest, UntranslatedConditionSeesTheRowThatAnotherReplicaHasSupplied) {
+  append_writes(1, {{expiry, 1, {CompareAndSwap, "ka", "refused", "stored"}},
+                    {expiry, 2, {CompareAndSwap, "ka", "new", "supplied"}}});
+  translate_all(/*applied_command_count=*/0, {{"ka", "kb"}});
+  slices::ImageEditor editor(slices::create_empty_image(ShardId{1}, {}, {"k", "km"}));
+  storage::MutationBatch batch;
+  batch.put_row(storage::RowFamily::General, "ka", mark_value("supplied"));
+  editor.apply_batch(batch);
+  const kv::UntranslatedRun run = apply_untranslated_entries(editor.create_image());
+  EXPECT_EQ(list_changes(run), (RowMap{{"ka", mark_value("new")}}));
+  EXPECT_THAT(run.unreadable_ranges, IsEmpty());
+}
+
+TEST_F(LogTranslatorTest, LogStaysUntranslatedAfterAMergeWithAShardThatLacksItsFreeze) {
   append_control(1, {ControlKind::CommitMerge, "", ShardId{2}, 0, {2, 2}});
   append_writes(1, {{expiry, 1, {Delete, "kz"}}});
   EXPECT_FALSE(translate_all());
-  EXPECT_EQ(get_raft(1).entries.size(), 1);
+  EXPECT_THAT(list_untranslated_flags(1), ElementsAre(false, true));
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "legacy/scratch_rows.h"
 
 #include "legacy/row_converter.h"
+#include "slices/image_reader.h"
 
 namespace hivegraph::legacy {
 namespace {
@@ -23,12 +24,16 @@ class VisitorSink final : public slices::RowSink {
 
 }  // namespace
 
-ScratchRows::ScratchRows(slices::SliceDirectory& directory, const EngineReader& engine,
-                         const ChangeSet& obsolete_changes, size_t cache_bytes)
-    : directory_(directory),
-      engine_(engine),
-      obsolete_changes_(obsolete_changes),
-      max_cached_bytes_(cache_bytes) {}
+ScratchRows::ScratchRows(slices::SliceDirectory& directory,
+                         std::optional<ObsoleteRows> obsolete_rows, size_t cache_bytes)
+    : directory_(directory), obsolete_rows_(obsolete_rows), max_cached_bytes_(cache_bytes) {}
+
+std::vector<KeyRange> ScratchRows::list_unreadable_ranges() const {
+  std::vector<KeyRange> ranges;
+  ranges.reserve(unreadable_ranges_.size());
+  for (const auto& [start, end] : unreadable_ranges_) ranges.push_back({start, end});
+  return ranges;
+}
 
 void ScratchRows::add_image(const slices::ShardImage& image) {
   for (const RowFamily family : slices::row_families) {
@@ -84,8 +89,9 @@ std::optional<std::string_view> ScratchRows::find_row(std::string_view key) {
     if (!scan_stored_rows(RowFamily::General, range, copy_value)) return std::nullopt;
     return found_value_;
   }
-  const absl::Status status = obsolete_changes_.scan_values(
-      engine_, range, [&](std::string_view found_key, std::string_view value) {
+  if (!obsolete_rows_) return "";
+  const absl::Status status = obsolete_rows_->changes.scan_values(
+      obsolete_rows_->engine, range, [&](std::string_view found_key, std::string_view value) {
         copy_value(found_key, value);
         return absl::OkStatus();
       });
@@ -154,6 +160,14 @@ bool ScratchRows::scan_packed_rows(const KeyRange& range, RowVisitor visit) {
 }
 
 bool ScratchRows::scan_stored_rows(RowFamily family, const KeyRange& range, RowVisitor visit) {
+  const auto fail_read = [&] {
+    std::string& end = unreadable_ranges_[range.start];
+    end = std::max(end, range.end);
+    return false;
+  };
+  if (std::ranges::any_of(lost_ranges_, std::bind_front(&KeyRange::overlaps, &range))) {
+    return fail_read();
+  }
   for (auto entry = slices_[family].upper_bound(range.start);
        entry != slices_[family].end() && entry->second.image.range.start < range.end; ++entry) {
     const absl::StatusOr<bool> continues = scan_slice(entry->second, range, visit);
@@ -161,38 +175,59 @@ bool ScratchRows::scan_stored_rows(RowFamily family, const KeyRange& range, RowV
       if (!absl::IsDataLoss(continues.status()) || !entry->second.may_be_lost) {
         status_.Update(absl::InternalError(continues.status().message()));
       }
-      return false;
+      return fail_read();
     }
     if (!*continues) break;
   }
   return true;
 }
 
+absl::StatusOr<ScratchRows::OpenSlice*> ScratchRows::open_slice(const StoredSlice& slice) {
+  if (cached_page_bytes_ + indexed_delta_bytes_ > max_cached_bytes_ && cached_page_bytes_ > 0) {
+    for (auto& [stored, open] : open_slices_) open.pages.clear();
+    cached_page_bytes_ = 0;
+  }
+  if (const auto entry = open_slices_.find(&slice); entry != open_slices_.end()) {
+    return &entry->second;
+  }
+  // Each open slice has a file descriptor, but indexing its deltas again costs more.
+  if (indexed_delta_bytes_ > max_cached_bytes_) {
+    open_slices_.clear();
+    indexed_delta_bytes_ = 0;
+  } else if (open_slices_.size() >= max_open_slice_count) {
+    std::erase_if(open_slices_,
+                  [](const auto& entry) { return entry.first->image.chunks.empty(); });
+  }
+  OpenSlice open;
+  ASSIGN_OR_RETURN(open.base, slices::BaseFile::open(directory_, slice.image.page_table));
+  const slices::PageTable& table = open.base->get_table();
+  open.deltas = std::make_unique<slices::DeltaIndex>(table);
+  RETURN_IF_ERROR(
+      slices::index_deltas(directory_, slice.image, slice.image.get_bounds(), table, *open.deltas));
+  indexed_delta_bytes_ += open.deltas->get_delta_memory_bytes();
+  return &(open_slices_[&slice] = std::move(open));
+}
+
 absl::StatusOr<bool> ScratchRows::scan_slice(const StoredSlice& slice, const KeyRange& range,
                                              RowVisitor visit) {
-  if (cached_bytes_ > max_cached_bytes_ || open_slices_.size() > max_open_slice_count) {
-    open_slices_.clear();
-    cached_bytes_ = 0;
-  }
-  auto& [base, pages] = open_slices_[&slice];
-  if (!base) {
-    ASSIGN_OR_RETURN(base, slices::BaseFile::open(directory_, slice.image.page_table));
-  }
-  if (!base->has_rows()) return true;
-  const uint32_t first_page = base->get_table().find_page(range.start);
-  const uint32_t last_page = base->get_table().find_last_page(first_page, range.end);
+  ASSIGN_OR_RETURN(OpenSlice* const open, open_slice(slice));
+  const slices::BaseFile& base = *open->base;
+  const slices::KeyBounds bounds =
+      slice.image.get_bounds().intersect_with({range.start, range.end});
+  const uint32_t first_page = base.get_table().find_page(bounds.start);
+  const uint32_t last_page = base.get_table().find_last_page(first_page, bounds.end);
   VisitorSink sink(visit);
   for (uint32_t page = first_page; page <= last_page; ++page) {
-    std::string& bytes = pages[page];
-    if (bytes.empty()) {
+    std::string& bytes = open->pages[page];
+    if (bytes.empty() && base.has_rows()) {
       FileWindow window;
-      RETURN_IF_ERROR(base->read_pages(page, page + 1, window));
-      bytes = base->find_page(window, page);
-      cached_bytes_ += bytes.size();
+      RETURN_IF_ERROR(base.read_pages(page, page + 1, window));
+      bytes = base.find_page(window, page);
+      cached_page_bytes_ += bytes.size();
     }
-    const slices::PageView rows(bytes.data());
-    if (!rows.emit_rows(rows.find_row(range.start), rows.find_row(range.end),
-                        storage::KeyOrder::Ascending, sink)) {
+    const char* const base_page = bytes.empty() ? nullptr : bytes.data();
+    if (!open->deltas->scan_page(page, base_page, bounds, storage::KeyOrder::Ascending, sink)
+             .is_complete) {
       return false;
     }
   }

@@ -10,6 +10,7 @@
 #include "legacy/change_files.h"
 #include "legacy/graph_commands.h"
 #include "slices/base_file.h"
+#include "slices/delta_index.h"
 
 namespace hivegraph::legacy {
 
@@ -18,12 +19,22 @@ namespace hivegraph::legacy {
 // an error. It has only the reads that a translation needs. Not thread-safe.
 class ScratchRows final : public graph::legacy::MutableRows {
  public:
-  // Obsolete keys are read from `engine` and `obsolete_changes`. The references must outlive it.
-  ScratchRows(slices::SliceDirectory& directory, const EngineReader& engine,
-              const ChangeSet& obsolete_changes, size_t cache_bytes);
+  // The rows of obsolete keys, which the conversion drops.
+  struct ObsoleteRows {
+    const EngineReader& engine;
+    const ChangeSet& changes;
+  };
 
-  // `image` must be a result of convert_rows(), and overlap no other.
+  // The references must outlive it. Without `obsolete_rows`, those keys are absent.
+  ScratchRows(slices::SliceDirectory& directory, std::optional<ObsoleteRows> obsolete_rows,
+              size_t cache_bytes);
+
+  // `image` must overlap no other. Damage in it is an error unless it is marked as damaged.
   void add_image(const slices::ShardImage& image);
+  // The rows in `ranges` are damaged, although the images do not show it.
+  void set_lost_ranges(std::vector<KeyRange> ranges) { lost_ranges_ = std::move(ranges); }
+  // Returns the ranges of the reads that have failed.
+  std::vector<KeyRange> list_unreadable_ranges() const;
   // Rows outside `range` read as absent from now on.
   void select_range(const KeyRange& range) { range_ = range; }
 
@@ -56,6 +67,7 @@ class ScratchRows final : public graph::legacy::MutableRows {
 
   struct OpenSlice {
     std::shared_ptr<const slices::BaseFile> base;
+    std::unique_ptr<slices::DeltaIndex> deltas;
     absl::flat_hash_map<uint32_t, std::string> pages;
   };
 
@@ -63,20 +75,23 @@ class ScratchRows final : public graph::legacy::MutableRows {
   // if a row is unreadable. Only the second includes the changes.
   bool scan_stored_rows(storage::RowFamily family, const KeyRange& range, RowVisitor visit);
   bool scan_packed_rows(const KeyRange& range, RowVisitor visit);
+  absl::StatusOr<OpenSlice*> open_slice(const StoredSlice& slice);
   // Returns whether the scan continues.
   absl::StatusOr<bool> scan_slice(const StoredSlice& slice, const KeyRange& range,
                                   RowVisitor visit);
 
   slices::SliceDirectory& directory_;
-  const EngineReader& engine_;
-  const ChangeSet& obsolete_changes_;
+  const std::optional<ObsoleteRows> obsolete_rows_;
   const size_t max_cached_bytes_;
   KeyRange range_;
   absl::Status status_;
+  std::vector<KeyRange> lost_ranges_;
+  std::map<std::string, std::string> unreadable_ranges_;  // From the start to the end.
 
   slices::ByFamily<std::map<std::string, StoredSlice>> slices_;  // By end key.
   std::map<const StoredSlice*, OpenSlice> open_slices_;
-  size_t cached_bytes_ = 0;
+  size_t cached_page_bytes_ = 0;
+  size_t indexed_delta_bytes_ = 0;
 
   absl::btree_map<PackedKey, PackedChange> packed_changes_;
   absl::btree_map<std::string, std::string> general_changes_;  // A deletion is empty.

@@ -9,8 +9,8 @@
 #include "cluster/metadata.h"
 #include "cluster/progress_files.h"
 #include "cluster/record_file.h"
-#include "kv/replica/entry_format.h"
 #include "kv/replica/log_record_format.h"
+#include "kv/replica/untranslated_entries.h"
 #include "legacy/log_translator.h"
 #include "legacy/rocksdb_damage.h"
 #include "legacy/testing/stored_rows.h"
@@ -338,9 +338,12 @@ bool upgrade_damaged_store(OldStore& store, size_t node_index) {
   for (const auto& [shard, stored] : store.state.replicas) {
     const raft::PersistentState& raft = stored.record.raft;
     const auto& all_entries = intact_store.state.replicas.at(shard).record.raft.entries;
-    EXPECT_TRUE(encode(raft.entries) == encode(std::span(all_entries).first(raft.entries.size())));
-    if (raft.entries.size() == all_entries.size()) continue;
-    EXPECT_GE(raft.hard_state.vote_floor, all_entries.back().position);
+    EXPECT_EQ(raft.entries.size(), all_entries.size());
+    const size_t count =
+        std::ranges::find_if(raft.entries, kv::is_untranslated) - raft.entries.begin();
+    EXPECT_TRUE(encode(std::span(raft.entries).first(count)) ==
+                encode(std::span(all_entries).first(count)));
+    if (count == raft.entries.size()) continue;
     EXPECT_EQ(raft.hard_state.is_damaged, stored.record.state.has_value());
   }
   return true;

@@ -6,6 +6,7 @@
 
 #include "base/logging.h"
 #include "graph/graph_node.h"
+#include "legacy/log_translator.h"
 #include "runtime/descriptor_budget.h"
 #include "runtime/pinned_directory.h"
 #include "runtime/task.h"
@@ -150,6 +151,9 @@ class Server {
     // Only a process with more memory leaves a longer log.
     node.store.max_recovered_log_bytes = budget_.store_bytes + budget_.raft_log_bytes;
     node.store.run_temporary_runtime = run_temporary_runtime;
+    node.store.apply_untranslated_run = [this](kv::UntranslatedRun& run) {
+      return legacy::apply_untranslated_run(run, options_.graph, budget_.store_bytes / 8);
+    };
     node.store.memory_bytes = budget_.store_bytes;
     node.store.max_memory_bytes = options_.memory_mib * mebibyte;
     node.store.max_open_base_count = get_descriptor_budget().max_open_base_count;

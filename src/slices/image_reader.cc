@@ -76,13 +76,7 @@ absl::StatusOr<bool> scan_slice(SliceDirectory& directory, const SliceImage& sli
                                 RowSink& sink, KeyRanges& damaged_ranges) {
   ASSIGN_OR_RETURN(const auto base, BaseFile::open(directory, slice.page_table));
   DeltaIndex index(base->get_table());
-  RETURN_IF_ERROR(visit_chunks(directory, slice, damaged_chunks, [&](std::string_view deltas) {
-    for (const char* position = deltas.data(); position < deltas.data() + deltas.size();) {
-      const Delta delta = read_delta(position);
-      if (bounds.contains(delta.key))
-        index.add_delta(base->get_table().find_page(delta.key), delta);
-    }
-  }));
+  RETURN_IF_ERROR(index_deltas(directory, slice, bounds, base->get_table(), index, damaged_chunks));
   return visit_pages(*base, bounds, damaged_ranges, [&](uint32_t page, std::string_view bytes) {
     const char* const base_page = bytes.empty() ? nullptr : bytes.data();
     return index.scan_page(page, base_page, bounds, KeyOrder::Ascending, sink).is_complete;
@@ -141,6 +135,17 @@ class WritingSink final : public RowSink {
 };
 
 }  // namespace
+
+absl::Status index_deltas(SliceDirectory& directory, const SliceImage& slice,
+                          const KeyBounds& bounds, const PageTable& table, DeltaIndex& index,
+                          DamagedChunks damaged_chunks) {
+  return visit_chunks(directory, slice, damaged_chunks, [&](std::string_view deltas) {
+    for (const char* position = deltas.data(); position < deltas.data() + deltas.size();) {
+      const Delta delta = read_delta(position);
+      if (bounds.contains(delta.key)) index.add_delta(table.find_page(delta.key), delta);
+    }
+  });
+}
 
 absl::StatusOr<KeyRanges> scan_intact_rows(SliceDirectory& directory,
                                            std::span<const SliceImage> slices,

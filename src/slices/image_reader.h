@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "slices/base_file.h"
+#include "slices/delta_index.h"
 
 namespace hivegraph::slices {
 
@@ -17,6 +18,11 @@ enum class DamagedChunks : uint8_t {
   // Passes the slice's rows without the deltas of those chunks, so some rows can be outdated.
   SkipChunk,
 };
+
+// Adds the deltas that `slice` has in `bounds` to `index`, which is for the `table` of its base.
+absl::Status index_deltas(SliceDirectory& directory, const SliceImage& slice,
+                          const KeyBounds& bounds, const PageTable& table, DeltaIndex& index,
+                          DamagedChunks damaged_chunks = DamagedChunks::SkipSlice);
 
 // Passes `sink` the rows that `slices` have in `range` in ascending order, except those of the
 // returned ranges, which are damaged. If the sink ends the scan, later damage can be unreported.

@@ -4,11 +4,16 @@ import json
 import shutil
 import subprocess
 import time
+from collections import defaultdict
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
-from harness import Cluster, run_program, wait_until
+import redis
+from damaged_cluster_fixture import DAMAGED_CLUSTER_DIRECTORY
+from harness import Cluster, run_program, scan_list, wait_until
 from killed_cluster_fixture import KILLED_CLUSTER_DIRECTORY
 from release_fixture import FIXTURE_DIRECTORY, is_hub_split
 from resharded_cluster_fixture import RESHARDED_CLUSTER_DIRECTORY
@@ -84,6 +89,60 @@ def test_rebuilds_replicas_whose_old_tables_are_damaged(start_cluster: StartClus
     assert "some of its keys are damaged" in node.read_log()
     assert (store_directory / "unconverted/engine" / table_path.name).read_bytes() == content
     assert not list(node.data_directory.glob("retired-*"))
+
+
+def start_damaged_cluster(start_cluster: StartCluster, offsets: Callable[[int], range]) -> Cluster:
+    """`offsets` maps the index of a node to the damaged offsets in its tables of edges."""
+    cluster = unpack_cluster(start_cluster, DAMAGED_CLUSTER_DIRECTORY / "store-version-6.tar.xz")
+    for index, node in enumerate(cluster.nodes):
+        for path in node.data_directory.glob("store/engine/*.sst"):
+            for offset in offsets(index) if path.read_bytes()[4:5] == b"g" else ():
+                overwrite_bytes(path, offset)
+    cluster.start()
+    for node in cluster.nodes:
+        assert "entries need data that it lacks" in node.read_log()
+    return cluster
+
+
+def test_recovers_logged_writes_of_replicas_with_disjoint_damage(
+    start_cluster: StartCluster,
+) -> None:
+    cluster = start_damaged_cluster(
+        start_cluster, lambda index: range(10_000 * index, 290_000, 30_000)
+    )
+    wait_until(lambda: cluster.recover_shards(check=False).returncode == 0, "the recovery succeeds")
+    cluster.wait_until_healthy()
+
+    assert cluster.run_json("verify", "--repair")["finding_count"] == 0
+    assert_expected_contents(cluster)
+
+
+def test_recovers_logged_writes_beside_lists_that_every_replica_has_lost(
+    start_cluster: StartCluster,
+) -> None:
+    cluster = start_damaged_cluster(start_cluster, lambda _: range(10_000, 290_000, 60_000))
+    rows = json.loads((cluster.directory / "expected.json").read_text())["store"]["edges"]["follow"]
+    expected_lists = defaultdict(set)
+    for source, target, *_ in rows:
+        expected_lists["OUT", source].add(target)
+        expected_lists["IN", target].add(source)
+
+    def has_recovered_most_lists() -> bool:
+        cluster.recover_shards(check=False)
+        # One connection for each command, because a lost list answers only at its deadline.
+        with ThreadPoolExecutor(len(expected_lists)) as pool:
+            lists = dict(zip(expected_lists, pool.map(read_list, expected_lists), strict=True))
+        assert None in lists.values()
+        lists = {key: neighbors for key, neighbors in lists.items() if neighbors is not None}
+        assert lists == {key: expected_lists[key] for key in lists}
+        return len(lists) > 0.8 * len(expected_lists)
+
+    def read_list(key: tuple[str, int]) -> set[int] | None:
+        with suppress(redis.ResponseError), cluster.connect() as client:
+            return set(map(int, scan_list(client, *key)))
+        return None
+
+    wait_until(has_recovered_most_lists, "the intact lists are recovered")
 
 
 def test_keeps_the_only_log_that_needs_damaged_keys(start_cluster: StartCluster) -> None:

@@ -2,12 +2,14 @@
 
 #include "base/logging.h"
 #include "kv/persistence/detached_row_reader.h"
+#include "kv/replica/untranslated_entries.h"
 #include "storage/key_ranges.h"
 
 namespace hivegraph::kv {
 namespace {
 
 constexpr size_t max_applied_bytes_per_iteration = 64 * kibibyte;
+constexpr size_t max_untranslated_bytes = mebibyte;
 
 }  // namespace
 
@@ -33,8 +35,13 @@ Task<absl::Status> DetachedReplay::run_plan(const ReplayPlan& plan) {
   for (const ReplayStep& step : plan.steps) {
     DetachedShard& shard = get_shard(step.part_start);
     for (const EntryRun& run : step.entries) CO_RETURN_IF_ERROR(co_await apply_run(shard, run));
+    CO_RETURN_IF_ERROR(co_await apply_untranslated_entries(shard));
     if (step.kind == ReplayStep::Kind::Split) {
-      if (!step.split_command.empty()) unfolded_bytes_ += shard.apply_command(step.split_command);
+      if (step.split_command == untranslated_split_command) {
+        CO_RETURN_IF_ERROR(co_await prepare_split(shard, step.key));
+      } else if (!step.split_command.empty()) {
+        unfolded_bytes_ += shard.apply_command(step.split_command);
+      }
       shards_[step.key] = shard.split_at(step.key);
     } else if (step.kind == ReplayStep::Kind::Merge) {
       shard.merge_shard(*shards_.extract(step.key).mapped());
@@ -58,6 +65,15 @@ Task<absl::Status> DetachedReplay::apply_run(DetachedShard& shard, const EntryRu
 }
 
 Task<absl::Status> DetachedReplay::apply_entry(DetachedShard& shard, const raft::Entry& entry) {
+  if (has_untranslated_commands(entry)) {
+    untranslated_entries_.push_back(entry);
+    untranslated_bytes_ += sizeof(entry) + entry.payload->size();
+    if (untranslated_bytes_ < max_untranslated_bytes) co_return absl::OkStatus();
+    co_return co_await apply_untranslated_entries(shard);
+  }
+  if (!untranslated_entries_.empty()) {
+    CO_RETURN_IF_ERROR(co_await apply_untranslated_entries(shard));
+  }
   unfolded_bytes_ += shard.apply_entry(entry);
   if (unfolded_bytes_ > get_replay_memory_bytes(context_.options)) co_return co_await fold_deltas();
   applied_bytes_since_yield_ += sizeof(entry) + (entry.payload ? entry.payload->size() : 0);
@@ -65,6 +81,32 @@ Task<absl::Status> DetachedReplay::apply_entry(DetachedShard& shard, const raft:
     applied_bytes_since_yield_ = 0;
     co_await sleep_for(context_.reactor, 0s);
   }
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> DetachedReplay::apply_untranslated_entries(DetachedShard& shard) {
+  if (untranslated_entries_.empty()) co_return absl::OkStatus();
+  UntranslatedRun run = shard.create_untranslated_run(*directory_);
+  run.entries = std::exchange(untranslated_entries_, {});
+  untranslated_bytes_ = 0;
+  run.has_guesses = has_guesses_;
+  for (const std::vector<KeyRange>& ranges : lost_ranges_) {
+    for (const KeyRange& range : ranges) {
+      run.lost_ranges.push_back(shard.get_machine().get_dependent_range(range));
+    }
+  }
+  CO_RETURN_IF_ERROR(co_await run_job(context_.executor, context_.reactor, [&] {
+    return context_.options.apply_untranslated_run(run);
+  }));
+  has_guesses_ = run.has_guesses;
+  for (const KeyRange& unreadable : run.unreadable_ranges) {
+    const KeyRange range = shard.get_machine().get_dependent_range(unreadable);
+    for (std::vector<KeyRange>& ranges : lost_ranges_) {
+      if (std::ranges::count(ranges, range) == 0) ranges.push_back(range);
+    }
+  }
+  unfolded_bytes_ += shard.finish_untranslated_run(run);
+  if (unfolded_bytes_ > get_replay_memory_bytes(context_.options)) co_return co_await fold_deltas();
   co_return absl::OkStatus();
 }
 

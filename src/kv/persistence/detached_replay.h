@@ -26,9 +26,10 @@ inline size_t get_replay_memory_bytes(const StoreOptions& options) {
 
 // Carries out a ReplayPlan on the images of stored replicas, which it does not change.
 //
-// Commands hold their observations, so damage never stops it or changes an outcome. Its memory does
-// not depend on the length of the logs: it reads outlined entries in pages, and folds its deltas
-// into new files of the current store's directory, unless the disk is full.
+// Commands hold their observations, so damage never stops it or changes an outcome. Only those of
+// untranslated_entries.h read rows. Its memory does not depend on the length of the logs: it reads
+// outlined entries in pages, and folds its deltas into new files of the current store's directory,
+// unless the disk is full.
 class DetachedReplay {
  public:
   // `source` must outlive it.
@@ -47,6 +48,7 @@ class DetachedReplay {
  private:
   Task<absl::Status> apply_run(DetachedShard& shard, const EntryRun& run);
   Task<absl::Status> apply_entry(DetachedShard& shard, const raft::Entry& entry);
+  Task<absl::Status> apply_untranslated_entries(DetachedShard& shard);
   Task<absl::Status> prepare_split(DetachedShard& shard, const std::string& key);
   Task<absl::Status> fold_deltas();
   void add_lost_ranges(const slices::ByFamily<slices::KeyRanges>& ranges);
@@ -56,6 +58,10 @@ class DetachedReplay {
   slices::SliceDirectory* directory_;
   std::map<std::string, std::unique_ptr<DetachedShard>> shards_;  // By start key.
   slices::ByFamily<std::vector<KeyRange>> lost_ranges_;
+  // They await apply_untranslated_entries(), whose cost for each call is high.
+  std::vector<raft::Entry> untranslated_entries_;
+  size_t untranslated_bytes_ = 0;
+  bool has_guesses_ = false;  // See UntranslatedRun.
   size_t unfolded_bytes_ = 0;
   size_t applied_bytes_since_yield_ = 0;
 };

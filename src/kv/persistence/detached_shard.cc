@@ -13,11 +13,12 @@ namespace {
 
 DetachedShard::DetachedShard(Reactor& reactor, const StoreOptions& options, ShardState state,
                              std::string_view machine_state, slices::ImageEditor rows)
-    : reactor_(reactor),
-      options_(options),
-      state_(std::move(state)),
-      rows_(std::move(rows)),
-      machine_(options.key_spaces.at(state_.descriptor.range.start.front())(*this)) {
+    : reactor_(reactor), options_(options), state_(std::move(state)), rows_(std::move(rows)) {
+  load_machine(machine_state);
+}
+
+void DetachedShard::load_machine(std::string_view machine_state) {
+  machine_ = options_.key_spaces.at(state_.descriptor.range.start.front())(*this);
   if (!machine_state.empty()) machine_->load_state(machine_state);
 }
 
@@ -36,6 +37,19 @@ size_t DetachedShard::apply_command(std::string_view command) {
   storage::MutationBatch batch;
   machine_->apply_command(command, /*responder=*/nullptr, batch);
   return apply_batch(batch);
+}
+
+UntranslatedRun DetachedShard::create_untranslated_run(slices::SliceDirectory& directory) {
+  return {.directory = directory,
+          .rows = rows_.create_image(),
+          .state = state_,
+          .machine_state = std::string(machine_->save_state())};
+}
+
+size_t DetachedShard::finish_untranslated_run(const UntranslatedRun& run) {
+  state_ = run.state;
+  load_machine(run.machine_state);
+  return apply_batch(run.changes);
 }
 
 // After a skipped merge, the log also has commands for keys outside the range. The editor ignores

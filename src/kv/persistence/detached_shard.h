@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "kv/persistence/untranslated_run.h"
 #include "kv/replica/records.h"
 #include "kv/store_options.h"
 #include "slices/image_editor.h"
@@ -20,6 +21,9 @@ class DetachedShard final : public Shard {
   // Both return the size of the mutations. The first ignores the content of a control entry.
   size_t apply_entry(const raft::Entry& entry);
   size_t apply_command(std::string_view command);
+  // The second takes over the results of a run that the first has created, and returns the same.
+  UntranslatedRun create_untranslated_run(slices::SliceDirectory& directory);
+  size_t finish_untranslated_run(const UntranslatedRun& run);
   // Returns the shard of the keys from `key` on. The split must have been prepared.
   std::unique_ptr<DetachedShard> split_at(const std::string& key);
   void merge_shard(DetachedShard& right);
@@ -39,6 +43,7 @@ class DetachedShard final : public Shard {
   void request_split(std::string_view /*key*/) override {}
 
  private:
+  void load_machine(std::string_view machine_state);
   size_t apply_batch(const storage::MutationBatch& batch);
 
   Reactor& reactor_;

@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "kv/replica/shard_server.h"
+#include "kv/replica/untranslated_entries.h"
 
 namespace hivegraph::kv {
 namespace {
@@ -95,6 +96,10 @@ Progress EntryApplier::apply_entry(const raft::Entry& entry) {
   HIVEGRAPH_CHECK(entry.kind <= raft::EntryKind::Configuration, "unknown entry kind {}",
                   static_cast<int>(entry.kind));
   if (entry.kind != raft::EntryKind::Command) return Progress::Done;
+  if (is_untranslated(entry)) [[unlikely]] {
+    owner_.mark_damaged("the conversion of its store could not translate its next entry");
+    return Progress::Blocked;
+  }
   const EntryPayload payload = parse_entry_payload(*entry.payload);
   state_.shard_time = std::max(state_.shard_time, payload.stamp);
   if (payload.kind == PayloadKind::Control) {

@@ -28,6 +28,7 @@ class EntryApplier {
 
     virtual void apply_configuration(raft::Configuration configuration) = 0;
     virtual Progress apply_control(const ControlCommand& command) = 0;
+    virtual void mark_damaged(std::string_view cause) = 0;
     virtual ShardServer* find_server() = 0;
     // Each leads to a call of apply_entries().
     virtual void schedule_processing() = 0;

@@ -117,7 +117,7 @@ class Replica final : public Shard, private EntryApplier::Owner {
   void suspend();
   bool is_suspended() const { return is_suspended_; }
   // Stops leading and applying until a snapshot has replaced the replica, and deletes nothing.
-  void mark_damaged(std::string_view cause);
+  void mark_damaged(std::string_view cause) override;
   // Marks the replica as damaged if its rows are.
   void check_rows();
   bool is_damaged() const { return raft_.get_hard_state().is_damaged; }

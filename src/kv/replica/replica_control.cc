@@ -4,6 +4,7 @@
 #include "kv/replica/forced_recovery.h"
 #include "kv/replica/replica.h"
 #include "kv/replica/replica_protocol.h"
+#include "kv/replica/untranslated_entries.h"
 #include "slices/slice_store.h"
 
 namespace hivegraph::kv {
@@ -98,6 +99,8 @@ void Replica::apply_split(const ControlCommand& command) {
   ReplicaRecord record =
       host_.get_uninitialized_record({command.right_shard, name_.replica, name_.lane});
   record.set_state(std::move(right_state), raft::initial_position);
+  // As a leader, it would replicate entries that no replica can apply.
+  record.raft.hard_state.is_damaged |= std::ranges::any_of(record.raft.entries, is_untranslated);
   if (raft::Term& loss_term = record.raft.hard_state.loss_term; has_unrecorded_loss()) {
     loss_term = std::max(loss_term, raft::initial_position.term);
   }
