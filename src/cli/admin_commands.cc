@@ -1,4 +1,5 @@
 #include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
 #include <fmt/format.h>
 
 #include <regex>
@@ -11,6 +12,7 @@
 #include "cli/operator_commands.h"
 #include "cli/report_table.h"
 #include "cli/top_report.h"
+#include "cluster/initializer.h"
 
 namespace hivegraph::cli {
 namespace {
@@ -35,6 +37,7 @@ struct AdminOptions {
   bool lists_top = false;
   uint32_t timeout_seconds = 300;
   uint32_t replica_count = 3;
+  bool accepts_existing_cluster = false;
   std::string shard;
   std::string node;
   std::string failure_domain;
@@ -54,7 +57,17 @@ struct AdminOptions {
 };
 
 absl::Status run_init(const AdminOptions& options) {
-  initialize_cluster(options.get_change_connection(), options.replica_count, options.get_timeout());
+  try {
+    initialize_cluster(options.get_change_connection(), options.replica_count,
+                       options.get_timeout());
+  } catch (const client::Error& error) {
+    if (!options.accepts_existing_cluster ||
+        !absl::StrContains(error.what(), cluster::already_initialized_message)) {
+      throw;
+    }
+    fmt::print("The cluster was already initialized.\n");
+    return absl::OkStatus();
+  }
   fmt::print("The cluster is initialized and serving.\n");
   return absl::OkStatus();
 }
@@ -98,7 +111,8 @@ void print_status(const Json& status) {
              status.at("healthy") ? status.value("condition", "healthy") : "NOT healthy",
              status.at("shard_count").dump(), status.at("unavailable_shard_count").dump(),
              status.at("under_replicated_shard_count").dump());
-  // A node of release 0.1 reports no version.
+  // A node of release 0.1 reports neither version.
+  fmt::print("Release: {}\n", status.value("release", "0.1.0"));
   fmt::print("Cluster version: {}\n\n", status.value("cluster_version", 1));
   print_table(status.at("nodes"), {"address", "id", "failure_domain", "state", "live",
                                    "replica_count", "leader_count", "size_bytes"});
@@ -283,6 +297,8 @@ class AdminCommandBuilder {
     init.add_option("--replicas", options_->replica_count, "Replicas of each shard")
         ->check(CLI::IsMember({1, 3, 5}))
         ->capture_default_str();
+    init.add_flag("--if-needed", options_->accepts_existing_cluster,
+                  "Exit with 0 if the cluster exists, whatever its replica count");
     CLI::App& status = add_report(app, "status", "Show the cluster's health", run_status);
     status.add_flag("--wait-replicated", options_->waits_until_replicated,
                     "Wait until every shard is available, fully replicated and has disk space");

@@ -41,7 +41,7 @@ ResultTask<Survey> survey_nodes(NodeContext& context, Discovery& discovery, uint
       survey.has_unreachable_address |= !response.ok();
       if (!response.ok()) continue;
       if (response->cluster_id != 0) {
-        co_return absl::AlreadyExistsError("the cluster is already initialized");
+        co_return absl::AlreadyExistsError(already_initialized_message);
       }
       survey.nodes[response->node.id] = response->node;
       if (response->accepted_proposal.number > survey.newest_proposal.number) {

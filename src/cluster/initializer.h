@@ -8,6 +8,9 @@
 
 namespace hivegraph::cluster {
 
+// `init --if-needed` recognizes the error by this text.
+inline constexpr const char* already_initialized_message = "the cluster is already initialized";
+
 // Creates a cluster of all the nodes reachable through join addresses, and tells them to join it.
 //
 // The protocol is single-decree Paxos in which the quorum is every reachable node. A run gives each

@@ -1,11 +1,12 @@
 """The subcommands server, init, cluster, status, node and shard."""
 
 import json
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
 import redis
-from harness import HOST, reserve_port, run_hivegraph, run_program, scan_list, wait_until
+from harness import HOST, Cluster, reserve_port, run_hivegraph, run_program, scan_list, wait_until
 
 
 @pytest.fixture
@@ -176,6 +177,22 @@ def test_init_names_the_failure_domains_and_runs_once(start_cluster):
     cluster.add_node().start()
     cluster.initialize()
     assert "already" in cluster.run("init", check=False).stderr
+
+
+def test_init_if_needed_creates_one_cluster(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(2, initialize=False)
+    assert cluster.run("init", "--if-needed", "--timeout", 1, check=False).returncode != 0
+    cluster.add_node().start()
+    assert "initialized and serving" in cluster.run("init", "--if-needed").stdout
+    cluster_id = cluster.run_json("status")["cluster_id"]
+    assert "already initialized" in cluster.run("init", "--if-needed").stdout
+    assert cluster.run_json("status")["cluster_id"] == cluster_id
+
+
+def test_status_names_the_release(shared_cluster: Cluster) -> None:
+    release = run_hivegraph("--version").stdout.split()[-1]
+    assert shared_cluster.run_json("status")["release"] == release
+    assert f"Release: {release}\n" in shared_cluster.run("status").stdout
 
 
 def test_second_server_cannot_open_the_data_directory(shared_cluster):

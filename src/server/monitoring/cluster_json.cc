@@ -137,6 +137,7 @@ std::string get_client_address(const cluster::ClusterView& view, NodeId node) {
 
 Json describe_cluster(const cluster::ClusterStatus& status) {
   return {{"cluster_id", std::to_string(status.cluster_id)},
+          {"release", HIVEGRAPH_VERSION},
           {"cluster_version", status.cluster_version},
           {"healthy", are_shards_healthy(status)},
           {"replicated", are_shards_replicated(status)},
