@@ -71,6 +71,12 @@ class Deployment:
         return ",".join(f"{host}:{port}" for host, port in self.endpoints)
 
 
+def supports_bulk_load(binary: Path) -> bool:
+    """Release 0.1, with which the benchmarks compare, does not."""
+    command = [str(binary), "import", "--help"]
+    return "--bulk" in subprocess.run(command, capture_output=True, text=True, check=True).stdout
+
+
 def parse_cpu_list(text: str) -> list[int]:
     """Parses a list such as 0-7,16."""
     cpus: set[int] = set()

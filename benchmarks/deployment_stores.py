@@ -8,7 +8,7 @@ import tomllib
 from contextlib import ExitStack
 from pathlib import Path
 
-from deployment import REPLICA_COUNT, Deployment, Layout, fetch_text
+from deployment import REPLICA_COUNT, Deployment, Layout, fetch_text, supports_bulk_load
 from deployment_cluster import SETTLED_SECONDS, Cluster
 from deployment_driver import Driver, get_graph_arguments
 from deployment_modes import EVENT_MODES, SCENARIO_MODES, STEADY_MODES
@@ -62,8 +62,11 @@ class HivegraphStore:
         return self._cluster.read_counters()
 
     def load_graph(self, driver: Driver) -> None:
-        graph_arguments = get_graph_arguments(driver.options)
-        self._cluster.import_graph([driver.options.binary, "generate", *graph_arguments])
+        options = driver.options
+        if options.ordinary_import or not supports_bulk_load(options.server_binary):
+            self._cluster.import_graph([options.binary, "generate", *get_graph_arguments(options)])
+        else:
+            print(driver.run_subcommand("generate", "--load", "--bulk"), end="", flush=True)
         self._cluster.check_nodes()
 
     def wait_until_settled(self) -> None:

@@ -94,8 +94,11 @@ def measure_disk_bytes(directory: Path, *du_options: str) -> int:
     return int(subprocess.run(command, capture_output=True, check=False).stdout.split()[0])
 
 
-def load_graph(options: argparse.Namespace, layout: Layout, deployment: Deployment) -> LoadResult:
-    summary = json.loads(run_driver(options, layout, deployment, "generate", "--load", "--json"))
+def load_graph(
+    options: argparse.Namespace, layout: Layout, deployment: Deployment, is_bulk: bool = False
+) -> LoadResult:
+    arguments = ["generate", "--load", "--json", *(["--bulk"] if is_bulk else [])]
+    summary = json.loads(run_driver(options, layout, deployment, *arguments))
     deployment.wait_for_replicas()
     copy_count = summary["edge_count"] * REPLICA_COUNT
     total_bytes = measure_disk_bytes(deployment.directory)

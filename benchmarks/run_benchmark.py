@@ -6,7 +6,7 @@ import json
 from pathlib import Path
 from typing import Any
 
-from deployment import plan_layout, start_hivegraph
+from deployment import plan_layout, start_hivegraph, supports_bulk_load
 from measurement import (
     INITIAL_RATES_PER_CORE,
     create_data_directory,
@@ -58,7 +58,7 @@ def main() -> None:
         if options.keep:
             print(f"Connect: --address {deployment.addresses}")
             print(f"Stop: {options.binary} cluster down --dir {directory}", flush=True)
-        load_graph(options, layout, deployment)
+        load_graph(options, layout, deployment, supports_bulk_load(options.binary))
         report = run_workload(options, layout, deployment, *rate_arguments)
     if options.output:
         options.output.write_text(json.dumps(report))

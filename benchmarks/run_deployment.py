@@ -71,6 +71,7 @@ def parse_options() -> argparse.Namespace:
     add("--size", type=float, default=1.0, help="scales data and memory; 1 is 160M edges")
     add("--half-memory", action="store_true", help="halves the memory for the same data")
     add("--memory-mib", type=int, help="per node (default: 6,144 x size / nodes)")
+    add("--ordinary-import", action="store_true", help="load with `import`, without --bulk")
     add("--load-memory-mib", type=int, help="per node during the import (default: the same)")
     add("--nodes", type=int, default=4)
     add("--cores-per-node", type=int, default=2)
