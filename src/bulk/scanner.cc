@@ -123,10 +123,6 @@ class ListScanner {
   }
 
   client::Command build_page_command(const PendingList& list) const {
-    if (request_.reads_index) {
-      return {"EDGE.INDEX", request_.edge_type, std::to_string(list.vertex), list.next_page.cursor,
-              std::to_string(list.next_page.limit)};
-    }
     return client::Graph(client_, request_.edge_type)
         .build_page_command(request_.direction, list.vertex, list.next_page);
   }
@@ -257,8 +253,6 @@ VertexPage read_vertex_page(client::Client& client, const ScanRequest& request, 
                             Partition partition) {
   client::Command command = {"EDGE.VERTICES", request.edge_type,
                              get_direction_name(request.direction), std::to_string(cursor)};
-  // The index of a split list is in another shard than its links, and can outlive them in a loss.
-  if (request.reads_index) command.emplace_back("WITHEMPTY");
   const client::Reply reply = read_partition_page(client, std::move(command), partition);
   VertexPage page{.next_cursor = reply.get_element(0).get_unsigned()};
   for (ByteReader reader(reply.get_element(1).get_string()); !reader.empty();) {
@@ -268,10 +262,9 @@ VertexPage read_vertex_page(client::Client& client, const ScanRequest& request, 
 }
 
 ListPage read_list_page(client::Client& client, client::Direction direction,
-                        const std::string& cursor, Partition partition, ListSelection selection) {
+                        const std::string& cursor, Partition partition, bool with_hidden) {
   client::Command command = {"EDGE.LISTS", get_direction_name(direction), cursor};
-  if (selection.with_hidden) command.emplace_back("WITHHIDDEN");
-  if (selection.with_empty) command.emplace_back("WITHEMPTY");
+  if (with_hidden) command.emplace_back("WITHHIDDEN");
   const client::Reply reply = read_partition_page(client, std::move(command), partition);
   ListPage page{.next_cursor = reply.get_element(0).get_string()};
   for (ByteReader reader(reply.get_element(1).get_string()); !reader.empty();) {

@@ -19,7 +19,6 @@ struct ScanRequest {
   std::string edge_type;
   client::Direction direction = client::Direction::Out;
   bool with_properties = false;
-  bool reads_index = false;  // Scans the edge index of each forward list instead of its links.
   // An edge that is removed and added with an older time during the scan can be read twice. This
   // keeps the first version, and takes memory for the neighbors of the lists in progress.
   bool skips_repeated_edges = false;
@@ -74,15 +73,11 @@ struct ListPage {
   std::string next_cursor;  // "0" at the end.
 };
 
-struct ListSelection {
-  bool with_hidden = false;  // The lists of types that a restore has lost.
-  bool with_empty = false;   // Split lists without links.
-};
-
-// Reads a page of the lists of all types. A `cursor` of "0" starts a scan.
+// Reads a page of the lists of all types. A `cursor` of "0" starts a scan. `with_hidden` adds
+// the lists of types that a restore has lost.
 ListPage read_list_page(client::Client& client, client::Direction direction,
                         const std::string& cursor, Partition partition = {},
-                        ListSelection selection = {});
+                        bool with_hidden = false);
 
 // Scans the lists of `vertices` on the calling thread.
 absl::Status scan_lists(client::Client& client, const ScanRequest& request,

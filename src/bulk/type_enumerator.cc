@@ -15,7 +15,7 @@ constexpr size_t max_separate_type_count = 3;
 // Release 0.1 does not, and is backed up before an upgrade.
 bool supports_list_pages(client::Client& client, bool with_hidden = false) {
   try {
-    read_list_page(client, client::Direction::Out, "0", {}, {.with_hidden = with_hidden});
+    read_list_page(client, client::Direction::Out, "0", {}, with_hidden);
     return true;
   } catch (const client::Error& error) {
     if (error.get_code() != client::ErrorCode::InvalidRequest) throw;
@@ -23,13 +23,12 @@ bool supports_list_pages(client::Client& client, bool with_hidden = false) {
   }
 }
 
-absl::Status visit_list_pages(ClientPool& pool, client::Direction direction,
-                              ListSelection selection,
+absl::Status visit_list_pages(ClientPool& pool, client::Direction direction, bool with_hidden,
                               const std::function<void(const ListPage&)>& visit_page) {
   return visit_partitions(pool, [&](client::Client& client, size_t, Partition partition) {
     std::string cursor = "0";
     do {
-      const ListPage page = read_list_page(client, direction, cursor, partition, selection);
+      const ListPage page = read_list_page(client, direction, cursor, partition, with_hidden);
       visit_page(page);
       cursor = page.next_cursor;
     } while (cursor != "0" && !pool.is_cancelled());
@@ -40,7 +39,7 @@ absl::Status visit_list_pages(ClientPool& pool, client::Direction direction,
 }  // namespace
 
 absl::StatusOr<VerticesByType> enumerate_small_types(ClientPool& pool, size_t type_count,
-                                                     client::Direction direction, bool with_empty,
+                                                     client::Direction direction,
                                                      size_t max_vertex_count) {
   if (type_count <= max_separate_type_count || !supports_list_pages(pool.get_control_client())) {
     return VerticesByType(type_count);
@@ -63,7 +62,7 @@ absl::StatusOr<VerticesByType> enumerate_small_types(ClientPool& pool, size_t ty
           get_size(std::exchange(*std::ranges::max_element(vertices_by_type, {}, get_size), {}));
     }
   };
-  RETURN_IF_ERROR(visit_list_pages(pool, direction, {.with_empty = with_empty}, add_lists));
+  RETURN_IF_ERROR(visit_list_pages(pool, direction, /*with_hidden=*/false, add_lists));
   for (std::optional<std::vector<uint64_t>>& vertices : vertices_by_type) {
     if (vertices) std::ranges::sort(*vertices, {}, mix_bits);
   }
@@ -78,7 +77,7 @@ absl::StatusOr<uint64_t> count_lists_of_other_types(ClientPool& pool, size_t typ
                                         [&](const auto& list) { return list.first >= type_count; });
   };
   for (const auto direction : {client::Direction::Out, client::Direction::In}) {
-    RETURN_IF_ERROR(visit_list_pages(pool, direction, {.with_hidden = true}, count_lists));
+    RETURN_IF_ERROR(visit_list_pages(pool, direction, /*with_hidden=*/true, count_lists));
   }
   return list_count.load();
 }

@@ -16,7 +16,7 @@ using VerticesByType = std::vector<std::optional<std::vector<uint64_t>>>;
 // the largest types until at most `max_vertex_count` vertices remain, and all if there are few.
 absl::StatusOr<VerticesByType> enumerate_small_types(ClientPool& pool, size_t type_count,
                                                      client::Direction direction,
-                                                     bool with_empty = false,
+
                                                      size_t max_vertex_count = 4'000'000);
 
 // Counts the lists that belong to none of the first `type_count` types of EDGE.TYPES. Their type is

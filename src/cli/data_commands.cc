@@ -190,7 +190,7 @@ absl::StatusOr<Report> run_verify(const DataOptions& options) {
   if (!options.path.empty()) return run_undo(options);
   bulk::ClientPool pool = open_pool(options);
   const auto repair = options.repair ? std::optional(get_repair_options(options)) : std::nullopt;
-  ASSIGN_OR_RETURN(const auto summary, bulk::verify_cluster(pool, repair));
+  ASSIGN_OR_RETURN(const auto summary, bulk::verify_cluster(pool, repair, options.partition));
   Report report{.fields = {{"forward_link_count", summary.forward_link_count},
                            {"reverse_link_count", summary.reverse_link_count},
                            {"list_count", summary.list_count},
@@ -361,6 +361,7 @@ void add_data_commands(CLI::App& app) {
   verify.add_option("--undo", options->path, "Reverse the changes in this undo file")
       ->check(CLI::ExistingFile)
       ->excludes(repair);
+  add_partition_option(verify, options->partition)->excludes(repair, "--undo");
 }
 
 }  // namespace hivegraph::cli

@@ -127,6 +127,9 @@ struct VertexPage {
   std::vector<ListId> unconfirmed_lists;
 };
 
+struct DigestRequest;
+struct DigestPage;
+
 struct HotList {
   ListId list;
   double reads_per_second = 0;
@@ -231,6 +234,10 @@ class GraphService {
   // Undecided writes are visible, so it serves only to find suspect edges.
   virtual void read_index(const EdgeId& first_edge, uint32_t limit, MonotonicTime deadline,
                           ResultCallback<Page> on_done) = 0;
+
+  // Reads a page of at most one shard. `request` must be valid; see graph/digest.h.
+  virtual void read_digest(const DigestRequest& request, MonotonicTime deadline,
+                           ResultCallback<DigestPage> on_done) = 0;
 
   // Makes the index entry of `edge` and its two links with `time_ms` agree, even in a range that
   // refuses other writes. Restore and FollowIndex change no edge whose copies agree.

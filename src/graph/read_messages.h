@@ -46,6 +46,8 @@ enum class ReadKind : uint8_t {
   // See shard/condition_messages.h for these two.
   CheckGuard,
   CountIndex,
+  // This byte and an encoded DigestRequest. The whole reply is an encoded DigestPage.
+  Digest,
 };
 
 enum class EdgePresence : uint8_t {

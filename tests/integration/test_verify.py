@@ -1,5 +1,6 @@
 """The verify subcommand. A fake node provides each specific kind of inconsistency."""
 
+import collections
 import itertools
 import json
 import socketserver
@@ -11,6 +12,9 @@ import pytest
 from churn import run_churn
 from edge_files import HUB_ID, export_edges, generate_edges, import_edges
 from harness import HOST, reserve_port, run_hivegraph, wait_until
+
+INDEX, FORWARD, REVERSE = range(3)
+COPY_WEIGHTS = {INDEX: -1, FORWARD: 3, REVERSE: -2}
 
 
 class FakeGraph:
@@ -27,7 +31,7 @@ class FakeGraph:
         self.divergent_shards = []
         self.integrity = [b"intact"] * 3
         self.repairs = []
-        self.max_page_limit = 10_000
+        self.max_page_limit = 2**18
         self.lock = threading.Lock()
 
     def get_list(self, direction, vertex):
@@ -41,6 +45,33 @@ class FakeGraph:
         update_links = set.add if self.index.get((source, target)) == time_ms else set.discard
         update_links(self.links["OUT"], (source, target, time_ms))
         update_links(self.links["IN"], (target, source, time_ms))
+
+    def list_copies(self) -> list[tuple[int, ...]]:
+        """Returns (vertex, kind, source, target, time_ms) for each stored row."""
+        return [
+            *((edge[0], INDEX, *edge, time_ms) for edge, time_ms in self.index.items()),
+            *((link[0], FORWARD, *link) for link in self.links["OUT"]),
+            *((link[0], REVERSE, link[1], link[0], link[2]) for link in self.links["IN"]),
+        ]
+
+    def build_digest(
+        self, index: int, count: int, owner_index: int, owner_count: int, *copies_option: str
+    ) -> list[bytes]:
+        """All edges are in the first bucket, and the leader confirms no degree."""
+        rows = [row for row in self.list_copies() if row[0] % count == index]
+        copies = [row[1:] for row in rows if row[2] % owner_count == owner_index]
+        if copies_option:
+            packed = b"".join(struct.pack("<HBQQQ", 0, *copy) for copy in copies)
+            return [b"0", b"", b"", b"", packed, b""]
+        total = sum(COPY_WEIGHTS[kind] * hash(tuple(edge)) for kind, *edge in copies)
+        link_counts = collections.Counter(
+            (kind - FORWARD, vertex)
+            for vertex, kind, *_ in rows
+            if kind != INDEX and vertex % owner_count == owner_index
+        )
+        parts = (struct.pack("<HBQQ", 0, *key, size) for key, size in link_counts.items())
+        sums = struct.pack("<1024Q", total % 2**64, *[0] * 1023)
+        return [b"0", sums, b"", b"".join(parts), b"", b""]
 
     def execute_command(self, command):
         match command:
@@ -63,13 +94,14 @@ class FakeGraph:
                 return [b"0", []]
             case ["EDGE.INTEGRITY", *_]:
                 return self.integrity
+            case ["EDGE.TYPES", "WITHIDS"]:
+                return [b"follow", 0]
             case ["EDGE.TYPES"]:
                 return [b"follow"]
-            case ["EDGE.VERTICES", _, direction, 0, *_, "PARTITION", index, count]:
-                vertices = {link[0] for link in self.links[direction] if link[0] % count == index}
-                return [b"0", struct.pack(f"<{len(vertices)}Q", *vertices)]
-            case ["EDGE.PAGE", _, _, _, "LIMIT", limit, *_] if limit > self.max_page_limit:
+            case ["EDGE.DIGEST", _, "LIMIT", limit, *_] if limit > self.max_page_limit:
                 return "UNAVAILABLE the deadline passed"
+            case ["EDGE.DIGEST", 0, "LIMIT", _, "PARTITION", index, count, "OWNER", *options]:
+                return self.build_digest(index, count, *options)
             case ["EDGE.PAGE", _, direction, vertex, *_, "ALLLINKS"]:
                 return encode_page(self.get_list(direction, vertex))
             case ["EDGE.PAGE", _, direction, vertex, *_]:
@@ -77,10 +109,6 @@ class FakeGraph:
                 return encode_page(newest_times.items())
             case ["EDGE.DEGREE", _, direction, vertex]:
                 return len(self.get_list(direction, vertex)) + self.degree_errors.get(vertex, 0)
-            case ["EDGE.INDEX", _, source, 0, _]:
-                return encode_page(
-                    (edge[1], time_ms) for edge, time_ms in self.index.items() if edge[0] == source
-                )
             case ["EDGE.HASLINK", _, direction, *link]:
                 return int(tuple(link) in self.links[direction])
             case ["EDGE.GET", _, *edge]:
@@ -118,10 +146,14 @@ def encode_reply(value):
 class FakeConnection(socketserver.StreamRequestHandler):
     disable_nagle_algorithm = True
 
+    def read_argument(self) -> str:
+        size_bytes = int(self.rfile.readline()[1:])
+        return self.rfile.read(size_bytes + 2)[:-2].decode("latin-1")
+
     def handle(self):
         while header := self.rfile.readline():
-            lines = [self.rfile.readline().decode().strip() for _ in range(2 * int(header[1:]))]
-            command = [int(word) if word.isdigit() else word for word in lines[1::2]]
+            words = [self.read_argument() for _ in range(int(header[1:]))]
+            command = [int(word) if word.isdigit() else word for word in words]
             with self.server.graph.lock:
                 reply = self.server.graph.execute_command(command)
             self.wfile.write(encode_reply(reply))
@@ -220,6 +252,16 @@ def test_reports_each_inconsistent_edge_once(repair):
     ]
     expected_repairs = [(2, 1, 100), (3, 1, 100), (4, 1, 100), (5, 1, 100), (6, 1, 99)]
     assert (exit_status, sorted(graph.repairs)) == ((0, expected_repairs) if repair else (1, []))
+
+
+def test_partitions_together_report_each_finding_once() -> None:
+    graph = FakeGraph()
+    graph.links["IN"] ^= {(1, 2, 100), (1, 3, 100), (1, 7, 99)}
+    graph.degree_errors[1] = 1
+    graph.divergent_shards = [{"id": 7}]
+    findings = [run_verify(graph, f"--partition={index}/3")[1] for index in range(3)]
+    assert all(findings)
+    assert sorted(itertools.chain(*findings)) == sorted(run_verify(graph)[1])
 
 
 def test_repair_lists_every_edge_whose_properties_are_lost():

@@ -18,7 +18,7 @@ import { computeKeySlot, computeVertexSlot } from "./slots.js";
 const READ_KEY_INDEXES = new Map(
   [
     "EDGE.VERTICES EDGE.LISTS EDGE.TYPES EDGE.ROUTES KV.SCAN PING ECHO TIME INFO CLUSTER COMMAND" +
-      " CHANGES.CURSORS CHANGES.READ CHANGES.INFO",
+      " EDGE.DIGEST CHANGES.CURSORS CHANGES.READ CHANGES.INFO",
     "KV.GET",
     "EDGE.GET EDGE.INDEX",
     "EDGE.PAGE EDGE.EXISTS EDGE.HASLINK EDGE.DEGREE EDGE.CURSORS EDGE.INTERSECT EDGE.LOCATE",
@@ -36,7 +36,7 @@ const WRITE_LAYOUTS = new Map([
   ["KV.CAS", [1, 4]],
 ]);
 const SESSION_COMMANDS = new Set(["AUTH", "HELLO", "MULTI", "QUIT"]);
-const PACKED_COMMANDS = new Set(["EDGE.VERTICES", "EDGE.LISTS", "EDGE.INDEX"]);
+const PACKED_COMMANDS = new Set(["EDGE.VERTICES", "EDGE.LISTS", "EDGE.INDEX", "EDGE.DIGEST"]);
 
 /** @param {unknown} argument */
 function encodeArgument(argument) {

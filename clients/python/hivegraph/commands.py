@@ -16,7 +16,7 @@ READ_KEY_INDEXES = {
     **dict.fromkeys(["EDGE.CURSORS", "EDGE.INTERSECT", "EDGE.LOCATE"], 3),
     **{"EDGE.GET": 2, "EDGE.INDEX": 2, "EDGE.MERGE": 4, "KV.GET": 1},
     **dict.fromkeys(["EDGE.VERTICES", "EDGE.LISTS", "EDGE.TYPES", "EDGE.ROUTES", "KV.SCAN"], 0),
-    **dict.fromkeys(["CHANGES.CURSORS", "CHANGES.READ", "CHANGES.INFO"], 0),
+    **dict.fromkeys(["EDGE.DIGEST", "CHANGES.CURSORS", "CHANGES.READ", "CHANGES.INFO"], 0),
     **dict.fromkeys(["PING", "ECHO", "TIME", "INFO", "CLUSTER", "COMMAND"], 0),
 }
 # That index, and the length of the command without options. DEADLINE must follow those arguments.

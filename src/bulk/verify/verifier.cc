@@ -1,17 +1,18 @@
 #include "bulk/verify/verifier.h"
 
-#include <xxhash.h>
-
 #include <algorithm>
 #include <atomic>
+#include <map>
 #include <mutex>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "base/containers.h"
 #include "base/progress.h"
 #include "bulk/scanner.h"
 #include "bulk/type_enumerator.h"
 #include "bulk/verify/degree_probe.h"
+#include "bulk/verify/digest_reader.h"
 #include "bulk/verify/edge_probe.h"
 #include "bulk/verify/failure_probe.h"
 #include "bulk/verify/losses.h"
@@ -20,47 +21,45 @@ namespace hivegraph::bulk {
 namespace {
 
 using client::Direction;
+using graph::EdgeCopy;
+using graph::SectionKind;
+using TypeNames = std::map<graph::EdgeType, std::string>;
 
 constexpr size_t max_listed_finding_count = 100;
 constexpr size_t max_suspect_list_count = 4096;  // For each worker.
 
-enum class EdgeCopy : uint8_t { ForwardLink, ReverseLink, IndexEntry };
-
-constexpr std::array edge_copies{EdgeCopy::ForwardLink, EdgeCopy::ReverseLink,
-                                 EdgeCopy::IndexEntry};
-
-EdgeCopy get_first_present_copy(const EdgeState& state) {
-  if (state.has_forward_link) return EdgeCopy::ForwardLink;
-  return state.has_reverse_link ? EdgeCopy::ReverseLink : EdgeCopy::IndexEntry;
+SectionKind get_first_present_copy(const EdgeState& state) {
+  if (state.has_forward_link) return SectionKind::Forward;
+  return state.has_reverse_link ? SectionKind::Reverse : SectionKind::Index;
 }
 
-// Weighted sums of edge hashes. The weights of an edge's three copies sum to zero and those of one
-// or two do not, so an incomplete edge leaves its bucket non-zero. Thread-safe.
+// The sums of a digest in far more buckets, so that concurrent writes leave most of them zero.
+// Thread-safe.
 class BalanceTable {
  public:
-  explicit BalanceTable(int bucket_bit_count) : sums_(size_t{1} << bucket_bit_count) {}
-
-  void add_copy(const TimedEdge& edge, EdgeCopy copy) {
-    constexpr std::array<int64_t, edge_copies.size()> weights{3, -2, -1};
-    const auto [bucket_hash, value] = hash_edge(edge);
-    sums_[bucket_hash & (sums_.size() - 1)].fetch_add(value * weights[static_cast<size_t>(copy)],
-                                                      std::memory_order_relaxed);
+  void add_copy(const EdgeCopy& copy) {
+    const uint64_t hash = hash_copy(copy);
+    sums_[get_index(hash)].fetch_add(graph::weigh_copy(hash, copy.kind), std::memory_order_relaxed);
   }
 
-  bool is_suspect(const TimedEdge& edge) const {
-    return sums_[hash_edge(edge).low64 & (sums_.size() - 1)] != 0;
-  }
+  bool is_suspect(const EdgeCopy& copy) const { return sums_[get_index(hash_copy(copy))] != 0; }
 
   bool is_balanced() const {
     return std::ranges::all_of(sums_, [](const auto& sum) { return sum == 0; });
   }
 
  private:
-  static XXH128_hash_t hash_edge(const TimedEdge& edge) {
-    return XXH3_128bits(&edge, sizeof(edge));
-  }
+  static constexpr int bucket_bit_count = 22;
 
-  std::vector<std::atomic<uint64_t>> sums_;
+  static uint64_t hash_copy(const EdgeCopy& copy) {
+    return graph::hash_edge(copy.type, graph::hash_vertex(copy.source),
+                            graph::hash_vertex(copy.target), copy.time_ms);
+  }
+  // The low bits have selected the digest's bucket.
+  static size_t get_index(uint64_t hash) { return hash >> (64 - bucket_bit_count); }
+
+  std::vector<std::atomic<uint64_t>> sums_ =
+      std::vector<std::atomic<uint64_t>>(size_t{1} << bucket_bit_count);
 };
 
 void add_finding(std::string description, VerifySummary& summary) {
@@ -69,142 +68,186 @@ void add_finding(std::string description, VerifySummary& summary) {
   }
 }
 
-// Verifies the edges of one type.
-class TypeVerifier {
+// Compares the copies of the edges in a few passes over the keys, for all types at once. Each
+// pass only narrows down the suspects, and probes of single edges and lists decide.
+class EdgeVerifier {
  public:
-  using Vertices = decltype(ScanRequest::vertices);
-
-  TypeVerifier(ClientPool& pool, std::string edge_type, Vertices sources, Vertices targets,
-               EdgeRepairer* repairer, VerifySummary& summary)
+  EdgeVerifier(ClientPool& pool, TypeNames type_names, Partition owner, EdgeRepairer* repairer,
+               VerifySummary& summary)
       : pool_(pool),
-        edge_type_(std::move(edge_type)),
-        sources_(sources),
-        targets_(targets),
+        type_names_(std::move(type_names)),
+        owner_(owner),
         repairer_(repairer),
         summary_(summary) {}
 
   absl::Status verify_edges() {
-    for (const EdgeCopy copy : edge_copies) RETURN_IF_ERROR(summarize_lists(copy));
-    if (balances_.is_balanced()) return absl::OkStatus();
-    for (const EdgeCopy copy : edge_copies) RETURN_IF_ERROR(probe_suspect_edges(copy));
+    RETURN_IF_ERROR(summarize_rows());
+    if (std::ranges::all_of(sums_, [](uint64_t sum) { return sum == 0; })) return absl::OkStatus();
+    BalanceTable balances;
+    RETURN_IF_ERROR(visit_suspect_copies("recheck", [&](client::Client&, const auto& copies) {
+      for (const EdgeCopy& copy : copies) balances.add_copy(copy);
+      return absl::OkStatus();
+    }));
+    if (balances.is_balanced()) return absl::OkStatus();
+    if (repairer_ == nullptr) return probe_suspect_edges(balances, std::nullopt);
+    // The repair of an edge must not overlap with the probe of another copy of it.
+    for (const SectionKind kind :
+         {SectionKind::Forward, SectionKind::Reverse, SectionKind::Index}) {
+      RETURN_IF_ERROR(probe_suspect_edges(balances, kind));
+    }
     return absl::OkStatus();
   }
 
  private:
-  ScanRequest make_scan_request(EdgeCopy copy) const {
-    return {.edge_type = edge_type_,
-            .direction = copy == EdgeCopy::ReverseLink ? Direction::In : Direction::Out,
-            .reads_index = copy == EdgeCopy::IndexEntry,
-            .with_all_links = true,
-            .vertices = copy == EdgeCopy::ReverseLink ? targets_ : sources_};
-  }
+  using ListKind = std::pair<graph::EdgeType, graph::Direction>;
+  using VerticesByListKind = std::map<ListKind, std::vector<uint64_t>>;
+  using CopyVisitor = std::function<absl::Status(client::Client&, const std::vector<EdgeCopy>&)>;
 
-  // A small type must not take the time to clear a large table.
-  int choose_bucket_bit_count() const {
-    constexpr int max_bit_count = 22;
-    if (!sources_ || !targets_) return max_bit_count;
-    return std::min<int>(max_bit_count, 8 + std::bit_width(sources_->size() + targets_->size()));
-  }
-
-  // The first pass fills the balance table and checks degrees.
-  absl::Status summarize_lists(EdgeCopy copy) {
-    const ScanRequest request = make_scan_request(copy);
-    ProgressReporter progress(format_label("verify", request), "links");
-    std::vector<std::vector<uint64_t>> suspect_lists(pool_.size());
-    RETURN_IF_ERROR(scan_all_lists(pool_, request, [&](const ScanBatch& batch) {
-      for (const ScannedPage& page : batch.pages) {
-        for (const auto& link : page.links) balances_.add_copy(page.get_edge(link), copy);
-      }
-      progress.add_count(batch.link_count);
-      if (request.reads_index) return absl::OkStatus();
-      std::vector<uint64_t>& vertices = suspect_lists[batch.worker_index];
-      find_suspect_degrees(request, batch, vertices);
-      if (vertices.size() < max_suspect_list_count) return absl::OkStatus();
-      return report_wrong_degrees(batch.client, request, std::exchange(vertices, {}));
-    }));
-    if (copy == EdgeCopy::ForwardLink) summary_.forward_link_count += progress.get_count();
-    if (copy == EdgeCopy::ReverseLink) summary_.reverse_link_count += progress.get_count();
+  // The first pass adds up the digests and checks degrees.
+  absl::Status summarize_rows() {
+    ProgressReporter progress("verify", "links");
+    std::vector<VerticesByListKind> suspect_lists(pool_.size());
+    const auto visit_page = [&](client::Client& client, size_t worker_index,
+                                const graph::DigestPage& page) {
+      progress.add_count(add_page(page));
+      VerticesByListKind& lists = suspect_lists[worker_index];
+      find_suspect_degrees(client, page.unconfirmed_parts, lists);
+      size_t list_count = 0;
+      for (const auto& [kind, vertices] : lists) list_count += vertices.size();
+      if (list_count < max_suspect_list_count) return absl::OkStatus();
+      return report_wrong_degrees(client, std::exchange(lists, {}));
+    };
+    RETURN_IF_ERROR(read_digests(pool_, owner_, /*suspect_buckets=*/"", visit_page));
     return pool_.run_workers([&](client::Client& client, size_t worker_index) {
-      return report_wrong_degrees(client, request, std::move(suspect_lists[worker_index]));
+      return report_wrong_degrees(client, suspect_lists[worker_index]);
     });
   }
 
-  // The second pass probes each edge whose bucket is unbalanced.
-  absl::Status probe_suspect_edges(EdgeCopy copy) {
-    const ScanRequest request = make_scan_request(copy);
-    ProgressReporter progress(format_label("recheck", request), "links");
-    return scan_all_lists(pool_, request, [&](const ScanBatch& batch) {
-      std::vector<TimedEdge> edges;
-      for (const ScannedPage& page : batch.pages) {
-        for (const client::Link& link : page.links) {
-          if (balances_.is_suspect(page.get_edge(link))) edges.push_back(page.get_edge(link));
-        }
+  // Returns the number of its links.
+  uint64_t add_page(const graph::DigestPage& page) {
+    const std::lock_guard lock(summary_mutex_);
+    ByteReader sums(page.sums);
+    for (uint64_t& sum : sums_) sum += sums.read_value<uint64_t>();
+    if (!sums.ok())
+      throw client::Error(client::ErrorCode::Protocol, "EDGE.DIGEST has too few sums");
+    for (const graph::EdgeType type : page.closed_types) {
+      if (!type_names_.contains(type) || !closed_types_.insert(type).second) continue;
+      add_finding(fmt::format("{}: not verified, because its bulk load is unfinished",
+                              type_names_.at(type)),
+                  summary_);
+    }
+    uint64_t link_count = 0;
+    const auto add_totals = [&](const graph::ListTotals& totals) {
+      if (!type_names_.contains(totals.type)) return;
+      summary_.list_count += totals.list_count;
+      summary_.forward_link_count += totals.forward_link_count;
+      summary_.reverse_link_count += totals.reverse_link_count;
+      link_count += totals.forward_link_count + totals.reverse_link_count;
+    };
+    for (const graph::ListTotals& totals : page.totals) add_totals(totals);
+    for (const auto& [list, count] : page.unconfirmed_parts) {
+      const bool is_forward = list.direction == graph::Direction::Out;
+      add_totals({list.type, 1, is_forward ? count : 0, is_forward ? 0 : count});
+    }
+    return link_count;
+  }
+
+  ScanRequest make_scan_request(const ListKind& kind) const {
+    return {.edge_type = type_names_.at(kind.first),
+            .direction = kind.second == graph::Direction::Out ? Direction::Out : Direction::In,
+            .with_all_links = true};
+  }
+
+  void find_suspect_degrees(client::Client& client, std::vector<graph::ListPart> parts,
+                            VerticesByListKind& suspect_lists) const {
+    std::erase_if(parts, [&](const auto& part) { return !type_names_.contains(part.list.type); });
+    std::vector<client::Command> commands;
+    for (const auto& [list, link_count] : parts) {
+      const ScanRequest request = make_scan_request({list.type, list.direction});
+      commands.push_back(client::Graph(client, request.edge_type)
+                             .build_degree_command(request.direction, format_as(list.vertex)));
+    }
+    const std::vector<client::Reply> degrees = execute_all(client, commands);
+    for (size_t index = 0; index < parts.size(); ++index) {
+      const auto& [list, link_count] = parts[index];
+      if (degrees[index].get_unsigned() == link_count) continue;
+      suspect_lists[{list.type, list.direction}].push_back(format_as(list.vertex));
+    }
+  }
+
+  absl::Status report_wrong_degrees(client::Client& client, const VerticesByListKind& lists) {
+    for (const auto& [kind, vertices] : lists) {
+      const ScanRequest request = make_scan_request(kind);
+      ASSIGN_OR_RETURN(const auto result, find_wrong_degrees(client, request, vertices));
+      const std::lock_guard lock(summary_mutex_);
+      summary_.changing_list_count += result.changing_list_count;
+      for (const ListState& list : result.wrong_lists) {
+        add_finding(fmt::format("{} {} {}: degree is {}, but the list has {} links",
+                                request.edge_type, get_direction_name(request.direction),
+                                list.vertex, list.degree, list.link_count),
+                    summary_);
       }
-      progress.add_count(batch.link_count);
-      return report_inconsistent_edges(batch.client, edges, copy);
+    }
+    return absl::OkStatus();
+  }
+
+  // Passes the copies of the selected types in the buckets that the first pass has left non-zero.
+  absl::Status visit_suspect_copies(const std::string& label, const CopyVisitor& visit) {
+    std::string bitmap(sums_.size() / 8, '\0');
+    for (size_t bucket = 0; bucket < sums_.size(); ++bucket) {
+      char& bits = bitmap[bucket / 8];
+      if (sums_[bucket] != 0) bits = static_cast<char>(bits | (1 << (bucket % 8)));
+    }
+    ProgressReporter progress(label, "suspect copies");
+    const auto visit_page = [&](client::Client& client, size_t, const graph::DigestPage& page) {
+      std::vector<EdgeCopy> copies = page.copies;
+      std::erase_if(copies, [&](const auto& copy) { return !type_names_.contains(copy.type); });
+      progress.add_count(copies.size());
+      return visit(client, copies);
+    };
+    return read_digests(pool_, owner_, bitmap, visit_page);
+  }
+
+  absl::Status probe_suspect_edges(const BalanceTable& balances, std::optional<SectionKind> kind) {
+    return visit_suspect_copies("probe", [&](client::Client& client, const auto& copies) {
+      std::map<std::pair<graph::EdgeType, SectionKind>, std::vector<TimedEdge>> edge_groups;
+      for (const EdgeCopy& copy : copies) {
+        if (copy.kind != kind.value_or(copy.kind) || !balances.is_suspect(copy)) continue;
+        edge_groups[{copy.type, copy.kind}].push_back(
+            {format_as(copy.source), format_as(copy.target), copy.time_ms});
+      }
+      for (const auto& [group, edges] : edge_groups) {
+        RETURN_IF_ERROR(
+            report_inconsistent_edges(client, type_names_.at(group.first), edges, group.second));
+      }
+      return absl::OkStatus();
     });
   }
 
   // Only the scan of an edge's first present copy reports it, so that no edge is reported twice.
-  absl::Status report_inconsistent_edges(client::Client& client, std::span<const TimedEdge> edges,
-                                         EdgeCopy scanned_copy) {
-    std::vector<EdgeState> states = find_inconsistent_edges(client, edge_type_, edges);
+  absl::Status report_inconsistent_edges(client::Client& client, const std::string& edge_type,
+                                         std::span<const TimedEdge> edges,
+                                         SectionKind scanned_copy) {
+    std::vector<EdgeState> states = find_inconsistent_edges(client, edge_type, edges);
     std::erase_if(states, [&](const EdgeState& state) {
       return get_first_present_copy(state) != scanned_copy;
     });
     for (const EdgeState& state : states) {
       const std::lock_guard lock(summary_mutex_);
-      add_finding(describe_edge_state(edge_type_, state), summary_);
+      add_finding(describe_edge_state(edge_type, state), summary_);
       ++summary_.inconsistent_edge_count;
     }
     if (repairer_ == nullptr) return absl::OkStatus();
-    return repairer_->repair_edges(client, edge_type_, std::move(states));
-  }
-
-  void find_suspect_degrees(const ScanRequest& request, const ScanBatch& batch,
-                            std::vector<uint64_t>& suspect_vertices) {
-    std::vector<uint64_t> vertices;
-    for (const ScannedPage& page : batch.pages) {
-      if (page.is_last) vertices.push_back(page.vertex);
-    }
-    const std::vector<uint64_t> degrees = read_degrees(batch.client, request, vertices);
-    auto degree = degrees.begin();
-    for (const ScannedPage& page : batch.pages) {
-      if (page.is_last && *degree++ != page.scanned_link_count)
-        suspect_vertices.push_back(page.vertex);
-    }
-    const std::lock_guard lock(summary_mutex_);
-    summary_.list_count += std::ranges::count_if(batch.pages, [](const ScannedPage& page) {
-      return page.is_last && page.scanned_link_count > 0;
-    });
-  }
-
-  absl::Status report_wrong_degrees(client::Client& client, const ScanRequest& request,
-                                    std::vector<uint64_t> vertices) {
-    ASSIGN_OR_RETURN(const auto result, find_wrong_degrees(client, request, std::move(vertices)));
-    const std::lock_guard lock(summary_mutex_);
-    summary_.changing_list_count += result.changing_list_count;
-    for (const ListState& list : result.wrong_lists) {
-      add_finding(fmt::format("{} {} {}: degree is {}, but the list has {} links", edge_type_,
-                              get_direction_name(request.direction), list.vertex, list.degree,
-                              list.link_count),
-                  summary_);
-    }
-    return absl::OkStatus();
-  }
-
-  static std::string format_label(std::string_view action, const ScanRequest& request) {
-    return fmt::format("{} {} {}", action, request.edge_type,
-                       request.reads_index ? "index" : get_direction_name(request.direction));
+    return repairer_->repair_edges(client, edge_type, std::move(states));
   }
 
   ClientPool& pool_;
-  std::string edge_type_;
-  Vertices sources_;
-  Vertices targets_;
+  const TypeNames type_names_;  // Of the types that are verified.
+  Partition owner_;
   EdgeRepairer* repairer_;  // Null unless edges are repaired.
-  BalanceTable balances_{choose_bucket_bit_count()};
   std::mutex summary_mutex_;
+  std::array<uint64_t, graph::digest_bucket_count> sums_{};
+  std::set<graph::EdgeType> closed_types_;
   VerifySummary& summary_;
 };
 
@@ -230,32 +273,30 @@ void compare_replica_checksums(const client::Client& control_client, VerifySumma
   }
 }
 
-absl::Status verify_types(ClientPool& pool, const std::vector<std::string>& selected_types,
-                          EdgeRepairer* repairer, VerifySummary& summary) {
-  const std::vector<std::string> types = client::get_edge_types(pool.get_control_client());
-  ASSIGN_OR_RETURN(const auto sources,
-                   enumerate_small_types(pool, types.size(), Direction::Out, /*with_empty=*/true));
-  ASSIGN_OR_RETURN(const auto targets, enumerate_small_types(pool, types.size(), Direction::In));
-  for (size_t index = 0; index < types.size(); ++index) {
-    if (!contains(selected_types, types[index])) continue;
-    TypeVerifier verifier(pool, types[index], sources[index], targets[index], repairer, summary);
-    RETURN_IF_ERROR(verifier.verify_edges());
+TypeNames read_type_names(client::Client& client) {
+  const client::Reply reply = client.execute({"EDGE.TYPES", "WITHIDS"}, client::Retry::Always);
+  TypeNames names;
+  for (size_t offset = 0; offset < reply.get_array().size(); offset += 2) {
+    names.emplace(static_cast<graph::EdgeType>(reply.get_element(offset + 1).get_integer()),
+                  reply.get_element(offset).get_string());
   }
-  return absl::OkStatus();
+  return names;
 }
 
 }  // namespace
 
 absl::StatusOr<VerifySummary> verify_cluster(ClientPool& pool,
-                                             const std::optional<RepairOptions>& repair) {
+                                             const std::optional<RepairOptions>& repair,
+                                             Partition partition) {
   client::Client& client = pool.get_control_client();
   VerifySummary summary;
-  compare_replica_checksums(client, summary);
+  if (partition.index == 0) compare_replica_checksums(client, summary);
   const std::optional<LossSummary> losses = repair ? read_losses(client) : std::nullopt;
   std::optional<EdgeRepairer> repairer;
   if (repair) repairer.emplace(*repair, client.get_options().cluster_id);
-  const std::vector<std::string> types = client::get_edge_types(client);
-  RETURN_IF_ERROR(verify_types(pool, types, repairer ? &*repairer : nullptr, summary));
+  const TypeNames types = read_type_names(client);
+  RETURN_IF_ERROR(EdgeVerifier(pool, types, partition, repairer ? &*repairer : nullptr, summary)
+                      .verify_edges());
   if (repairer) summary.repair = repairer->get_summary();
   if (losses && losses->needs_repair) {
     ASSIGN_OR_RETURN(const uint64_t list_count, count_lists_of_other_types(pool, types.size()));
@@ -278,7 +319,10 @@ absl::StatusOr<VerifySummary> verify_cluster(ClientPool& pool,
 absl::StatusOr<uint64_t> count_inconsistent_edges(ClientPool& pool,
                                                   const std::vector<std::string>& edge_types) {
   VerifySummary summary;
-  RETURN_IF_ERROR(verify_types(pool, edge_types, /*repairer=*/nullptr, summary));
+  TypeNames types = read_type_names(pool.get_control_client());
+  std::erase_if(types, [&](const auto& entry) { return !contains(edge_types, entry.second); });
+  RETURN_IF_ERROR(
+      EdgeVerifier(pool, types, /*owner=*/{}, /*repairer=*/nullptr, summary).verify_edges());
   return summary.inconsistent_edge_count;
 }
 

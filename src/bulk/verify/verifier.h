@@ -1,4 +1,5 @@
-// Online consistency check. journal/online-verification.md explains the method.
+// Online consistency check. journal/online-verification.md and
+// journal/verification-by-digests.md explain the method.
 #pragma once
 
 #include <cstdint>
@@ -6,6 +7,7 @@
 #include <vector>
 
 #include "bulk/client_pool.h"
+#include "bulk/partition.h"
 #include "bulk/verify/edge_repairer.h"
 
 namespace hivegraph::bulk {
@@ -24,9 +26,12 @@ struct VerifySummary {
 };
 
 // Compares forward lists, reverse lists, indexes, degrees and replica checksums. With `repair`,
-// resolves the inconsistent edges, and ends the losses if none remains.
+// resolves the inconsistent edges, and ends the losses if none remains. Otherwise `partition` can
+// select the edges by their source and the lists by their vertex; partition 0 compares the
+// replicas.
 absl::StatusOr<VerifySummary> verify_cluster(ClientPool& pool,
-                                             const std::optional<RepairOptions>& repair);
+                                             const std::optional<RepairOptions>& repair,
+                                             Partition partition);
 
 // Compares only the copies of the edges of `edge_types`, and changes nothing.
 absl::StatusOr<uint64_t> count_inconsistent_edges(ClientPool& pool,

@@ -90,7 +90,8 @@ void apply_bulk_command(ShardState& state, std::string_view command, const kv::R
 
 absl::Status admit_read(const BulkState& state, const kv::Request& request) {
   const auto kind = load_value<ReadKind>(request.payload.data());
-  if (kind == ReadKind::Probe || kind == ReadKind::RevokeSeal || kind == ReadKind::Losses) {
+  if (kind == ReadKind::Probe || kind == ReadKind::RevokeSeal || kind == ReadKind::Losses ||
+      kind == ReadKind::Digest) {
     return absl::OkStatus();
   }
   if (kind != ReadKind::Vertices)

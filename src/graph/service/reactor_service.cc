@@ -4,6 +4,7 @@
 #include "base/mix_bits.h"
 #include "graph/bulk/bulk_service.h"
 #include "graph/changes/change_service.h"
+#include "graph/digest.h"
 #include "graph/service/bulk_pacer.h"
 #include "graph/service/degree_reader.h"
 #include "graph/service/edge_reader.h"
@@ -273,6 +274,14 @@ class ReactorService final : public GraphService {
     context_.router.send_request(scan.get_first_section().get_start_key(), view_bytes(scan),
                                  {kv::RequestKind::Read, kv::Priority::Bulk, deadline},
                                  std::move(on_reply));
+  }
+
+  void read_digest(const DigestRequest& request, MonotonicTime deadline,
+                   ResultCallback<DigestPage> on_done) override {
+    context_.router.send_request(request.cursor.key,
+                                 std::string(view_bytes(ReadKind::Digest)) + encode(request),
+                                 {kv::RequestKind::Read, kv::Priority::Bulk, deadline},
+                                 map_result(std::move(on_done), decode<DigestPage>));
   }
 
   void read_index(const EdgeId& first_edge, uint32_t limit, MonotonicTime deadline,

@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "graph/shard/command_applier.h"
+#include "graph/shard/digest_scanner.h"
 #include "graph/shard/legacy_losses.h"
 #include "graph/shard/read_executor.h"
 
@@ -212,6 +213,10 @@ kv::Progress GraphStateMachine::execute_read(const kv::Request& request) {
   }
   if (kind == ReadKind::CheckGuard) return condition_reader_->check_guard(request);
   if (kind == ReadKind::CountIndex) return condition_reader_->count_index(request);
+  if (kind == ReadKind::Digest) {
+    start_digest_scan(state_, request);
+    return kv::Progress::Done;
+  }
   if (kind == ReadKind::Vertices) {
     vertex_scanner_->start_scan(request);
     return kv::Progress::Done;

@@ -25,6 +25,8 @@ HandlerFunction create_type;
 // edge_read_commands.cc
 HandlerFunction get_edge, check_edges, check_link, read_page, get_degree, get_cursors, locate_list,
     list_vertices, enumerate_lists, read_index, list_types, list_routes;
+// digest_command.cc
+HandlerFunction read_digest;
 // loss_commands.cc
 HandlerFunction list_losses, list_key_value_losses, get_integrity, end_repair;
 // multi_list_commands.cc
