@@ -97,7 +97,7 @@ ClientPool::ClientPool(client::ClientOptions options, size_t connection_count)
   // The given addresses come last. One that is down now can later be the only reachable one.
   const std::vector<std::string> given_addresses = control_client_.get_options().addresses;
   std::vector<std::string> addresses = discover_addresses(control_client_);
-  node_count_ = addresses.size();
+  node_addresses_ = addresses;
   // The current address comes first, because the ones before it have just failed.
   control_client_ =
       clone_client(control_client_, {{control_client_.get_address()}, addresses, given_addresses});
@@ -133,11 +133,12 @@ uint64_t ClientPool::get_retry_count() const {
 }
 
 size_t ClientPool::count_reactors() {
-  return node_count_ * std::stoul(get_info_field(control_client_, "reactor_count"));
+  return node_addresses_.size() * std::stoul(get_info_field(control_client_, "reactor_count"));
 }
 
 uint64_t ClientPool::estimate_cluster_memory_bytes() {
-  return node_count_ * std::stoull(get_info_field(control_client_, "memory_limit_bytes"));
+  return node_addresses_.size() *
+         std::stoull(get_info_field(control_client_, "memory_limit_bytes"));
 }
 
 absl::Status check_edge_type_exists(client::Client& client, const std::string& edge_type) {

@@ -34,7 +34,8 @@ class ClientPool {
   bool is_cancelled() const { return is_cancelled_; }
 
   uint64_t get_retry_count() const;
-  size_t get_node_count() const { return node_count_; }
+  // Of the nodes that were live and reachable at the start, or else the given ones.
+  const std::vector<std::string>& get_node_addresses() const { return node_addresses_; }
   // Assumes that all nodes have the same number.
   size_t count_reactors();
   // Assumes that all nodes have the same limit.
@@ -43,7 +44,7 @@ class ClientPool {
  private:
   client::Client control_client_;
   std::vector<client::Client> clients_;
-  size_t node_count_ = 0;
+  std::vector<std::string> node_addresses_;
   std::atomic<bool> is_cancelled_ = false;
 };
 

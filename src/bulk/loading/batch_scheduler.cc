@@ -21,12 +21,14 @@ BatchScheduler::BatchScheduler(Options options)
 void BatchScheduler::set_router(Router router) {
   const std::lock_guard lock(mutex_);
   router_ = std::move(router);
-  for (Stream& stream : streams_) route_stream(stream);
+  for (size_t index = 0; index < streams_.size(); ++index) route_stream(index);
   changed_.notify_all();
 }
 
-void BatchScheduler::route_stream(Stream& stream) const {
-  if (stream.next_index < stream.end_index) stream.address = router_(stream.next_index);
+void BatchScheduler::route_stream(size_t stream_index) {
+  Stream& stream = streams_[stream_index];
+  if (stream.next_index < stream.end_index)
+    stream.address = router_(stream.next_index, stream_index);
 }
 
 std::optional<size_t> BatchScheduler::choose_stream() {
@@ -35,7 +37,7 @@ std::optional<size_t> BatchScheduler::choose_stream() {
     const Stream& stream = streams_[index];
     if (stream.is_sending || stream.next_index == stream.end_index) continue;
     if (best_index && streams_[*best_index].get_progress() <= stream.get_progress()) continue;
-    if (stream.address.empty() || sending_counts_[stream.address] < max_batches_per_node_) {
+    if (sending_counts_[stream.address] < max_batches_per_node_) {
       best_index = index;
     }
   }
@@ -54,7 +56,7 @@ std::optional<BatchScheduler::Assignment> BatchScheduler::take_batch() {
   Assignment assignment{stream.next_index++, *stream_index, stream.address};
   stream.is_sending = true;
   ++sending_counts_[stream.address];
-  route_stream(stream);
+  route_stream(*stream_index);
   if (--remaining_count_ == 0) changed_.notify_all();
   return assignment;
 }

@@ -28,11 +28,11 @@ class BatchScheduler {
   struct Assignment {
     size_t batch_index = 0;
     size_t stream_index = 0;
-    std::string address;  // Empty for any node.
+    std::string address;
   };
 
-  // Returns the address of the node that leads the shard of a batch, or an empty string.
-  using Router = std::function<std::string(size_t batch_index)>;
+  // Returns the address of the node to which a batch is sent.
+  using Router = std::function<std::string(size_t batch_index, size_t stream_index)>;
 
   explicit BatchScheduler(Options options);
 
@@ -59,7 +59,7 @@ class BatchScheduler {
     }
   };
 
-  void route_stream(Stream& stream) const;
+  void route_stream(size_t stream_index);
   std::optional<size_t> choose_stream();
 
   const size_t max_batches_per_node_;

@@ -14,7 +14,7 @@ TEST(BatchSchedulerTest, AdvancesAllStreamsTogetherInAnOrderThatDependsOnTheSeed
   std::set<std::vector<size_t>> orders;
   for (const uint64_t seed : {1, 2}) {
     BatchScheduler scheduler({.batch_count = 100, .stream_count = 10, .random_seed = seed});
-    scheduler.set_router([](size_t) { return ""; });
+    scheduler.set_router([](size_t, size_t) { return "node"; });
     std::vector<size_t> order;
     while (const auto assignment = scheduler.take_batch()) {
       EXPECT_EQ(assignment->batch_index % 10, order.size() / 10);
@@ -29,7 +29,7 @@ TEST(BatchSchedulerTest, AdvancesAllStreamsTogetherInAnOrderThatDependsOnTheSeed
 
 TEST(BatchSchedulerTest, SendsTheBatchesOfOtherNodesWhileOneStalls) {
   BatchScheduler scheduler({.batch_count = 1000, .stream_count = 20, .max_batches_per_node = 2});
-  scheduler.set_router([](size_t index) { return index < 500 ? "stalled" : "healthy"; });
+  scheduler.set_router([](size_t index, size_t) { return index < 500 ? "stalled" : "healthy"; });
   std::vector<BatchScheduler::Assignment> stalled_batches;
   for (size_t healthy_count = 0; healthy_count < 500;) {
     const BatchScheduler::Assignment assignment = scheduler.take_batch().value();
@@ -42,14 +42,14 @@ TEST(BatchSchedulerTest, SendsTheBatchesOfOtherNodesWhileOneStalls) {
   }
   EXPECT_EQ(stalled_batches.size(), 2);
   // The other streams of that node follow its leaders.
-  scheduler.set_router([](size_t) { return "successor"; });
+  scheduler.set_router([](size_t, size_t) { return "successor"; });
   EXPECT_EQ(scheduler.take_batch().value().address, "successor");
 }
 
 TEST(BatchSchedulerTest, GivesEachBatchToOneOfManyThreads) {
   std::vector<std::atomic<int>> counts(5000);
   BatchScheduler scheduler({.batch_count = counts.size(), .stream_count = 7});
-  scheduler.set_router([](size_t index) { return std::to_string(index % 3); });
+  scheduler.set_router([](size_t index, size_t) { return std::to_string(index % 3); });
   {
     std::vector<std::jthread> threads(8);
     for (std::jthread& thread : threads) {

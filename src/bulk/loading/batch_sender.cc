@@ -30,12 +30,11 @@ class ConnectionCache {
   explicit ConnectionCache(const client::Client& model)
       : model_(model.clone_with_options(model.get_options())) {}
 
-  // The client starts at `address`, or at any node if that is empty, and fails over to the others.
-  client::Client take_client(std::string address) {
+  // The client starts at `address`, and fails over to the others.
+  client::Client take_client(const std::string& address) {
     const std::lock_guard lock(mutex_);
     client::ClientOptions options = model_.get_options();
     std::vector<std::string>& addresses = options.addresses;
-    if (address.empty()) address = addresses[unrouted_count_++ % addresses.size()];
     if (auto entry = idle_clients_.extract(address)) return std::move(entry.mapped());
     std::ranges::rotate(addresses, std::ranges::find(addresses, address));
     return model_.clone_with_options(std::move(options));
@@ -53,20 +52,21 @@ class ConnectionCache {
   const client::Client model_;
   std::mutex mutex_;
   std::multimap<std::string, client::Client> idle_clients_;
-  size_t unrouted_count_ = 0;
 };
 
 // Routes are hints, because any node forwards a batch to the leaders of its shards.
-BatchScheduler::Router read_routes(client::Client& client,
-                                   const std::vector<StoredBatch>& batches) {
-  client::RouteMap routes(client.execute({"EDGE.ROUTES"}, client::Retry::Always));
-  std::vector<std::string> addresses = routes.get_addresses();
-  for (std::string& address : addresses) {
-    // The pool knows only the advertised addresses that this process can reach.
-    if (!contains(client.get_options().addresses, address)) address.clear();
-  }
-  return [routes = std::move(routes), addresses = std::move(addresses), &batches](size_t index) {
-    return addresses[routes.find_address_index_by_hash(batches[index].first_vertex_hash)];
+BatchScheduler::Router read_routes(client::Client& client, const std::vector<StoredBatch>& batches,
+                                   const std::vector<std::string>& node_addresses) {
+  return [&, routes = client::RouteMap(client.execute({"EDGE.ROUTES"}, client::Retry::Always))](
+             size_t batch_index, size_t stream_index) {
+    const uint64_t hash = batches[batch_index].first_vertex_hash;
+    const std::string& address = routes.get_addresses()[routes.find_address_index_by_hash(hash)];
+    // The route of a hub is that of its first sub-partition, whose leader must not forward all of
+    // its batches. An advertised address can also be unreachable.
+    const bool is_inside_hub =
+        batch_index >= 2 && batches[batch_index - 2].first_vertex_hash == hash;
+    if (!is_inside_hub && contains(node_addresses, address)) return address;
+    return node_addresses[stream_index % node_addresses.size()];
   };
 }
 
@@ -79,8 +79,9 @@ void send_batches(ClientPool& pool, const std::deque<BulkRun>& runs, SpillFile& 
     connection_count = std::clamp(batches_per_reactor * pool.count_reactors() / partition.count,
                                   min_default_connection_count, max_default_connection_count);
   }
+  const std::vector<std::string>& addresses = pool.get_node_addresses();
   const size_t max_batches_per_node =
-      1 + (max_node_share_factor * connection_count / pool.get_node_count());
+      1 + (max_node_share_factor * connection_count / addresses.size());
   std::ranges::sort(batches, {}, [](const StoredBatch& batch) {
     return std::tuple(batch.first_vertex_hash, batch.type_index, batch.sequence);
   });
@@ -93,7 +94,7 @@ void send_batches(ClientPool& pool, const std::deque<BulkRun>& runs, SpillFile& 
   BatchScheduler scheduler({.batch_count = batches.size(),
                             .random_seed = partition.index,
                             .max_batches_per_node = max_batches_per_node});
-  scheduler.set_router(read_routes(control_client, batches));
+  scheduler.set_router(read_routes(control_client, batches, addresses));
   const auto run_worker = [&] {
     // A failure stops the other workers too.
     const absl::Cleanup stop_others = [&] { scheduler.cancel_batches(); };
@@ -112,7 +113,7 @@ void send_batches(ClientPool& pool, const std::deque<BulkRun>& runs, SpillFile& 
   for (std::future<void>& worker : workers) worker = std::async(std::launch::async, run_worker);
   for (std::future<void>& worker : workers) {
     while (worker.wait_for(route_refresh_interval) == std::future_status::timeout) {
-      scheduler.set_router(read_routes(control_client, batches));
+      scheduler.set_router(read_routes(control_client, batches, addresses));
     }
     worker.get();
   }
