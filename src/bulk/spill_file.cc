@@ -18,6 +18,12 @@ namespace {
                                       action, get_spill_directory()));
 }
 
+// Only the last chunk of a queue can be short. Small inputs have many of those.
+size_t get_block_size_bytes(size_t chunk_size_bytes) {
+  constexpr size_t capacity_bytes = SpillFile::chunk_capacity_bytes;
+  return chunk_size_bytes > capacity_bytes / 4 ? capacity_bytes : chunk_size_bytes;
+}
+
 void erase_prefix(ByteBuffer& buffer, size_t size_bytes) {
   if (size_bytes == 0) return;
   std::memmove(buffer.data(), buffer.data() + size_bytes, buffer.size() - size_bytes);
@@ -49,11 +55,26 @@ SpillFile::~SpillFile() {
   if (descriptor_ >= 0) close(descriptor_);
 }
 
-bool SpillFile::reserve_memory(size_t size_bytes) {
+std::unique_ptr<char[]> SpillFile::allocate_block(size_t size_bytes) {
+  const size_t block_size_bytes = get_block_size_bytes(size_bytes);
   const std::lock_guard lock(mutex_);
-  if (size_bytes > free_memory_bytes_) return false;
-  free_memory_bytes_ -= size_bytes;
-  return true;
+  if (block_size_bytes == chunk_capacity_bytes && !free_blocks_.empty()) {
+    std::unique_ptr<char[]> block = std::move(free_blocks_.back());
+    free_blocks_.pop_back();
+    return block;
+  }
+  if (block_size_bytes > free_memory_bytes_) return nullptr;
+  free_memory_bytes_ -= block_size_bytes;
+  return std::make_unique_for_overwrite<char[]>(block_size_bytes);
+}
+
+void SpillFile::release_block(Chunk chunk) {
+  const std::lock_guard lock(mutex_);
+  if (get_block_size_bytes(chunk.size_bytes) == chunk_capacity_bytes) {
+    free_blocks_.push_back(std::move(chunk.bytes));
+  } else {
+    free_memory_bytes_ += chunk.size_bytes;
+  }
 }
 
 uint64_t SpillFile::allocate_offset() {
@@ -67,9 +88,8 @@ uint64_t SpillFile::allocate_offset() {
 }
 
 SpillFile::Chunk SpillFile::write_chunk(std::string_view bytes) {
-  Chunk chunk{.size_bytes = bytes.size()};
-  if (reserve_memory(bytes.size())) {
-    chunk.bytes = std::make_unique_for_overwrite<char[]>(bytes.size());
+  Chunk chunk{.size_bytes = bytes.size(), .bytes = allocate_block(bytes.size())};
+  if (chunk.bytes) {
     store_bytes(chunk.bytes.get(), bytes);
     return chunk;
   }
@@ -86,9 +106,7 @@ SpillFile::Chunk SpillFile::write_chunk(std::string_view bytes) {
 void SpillFile::take_chunk(Chunk chunk, ByteBuffer& output) {
   if (chunk.bytes) {
     output.append({chunk.bytes.get(), chunk.size_bytes});
-    const std::lock_guard lock(mutex_);
-    free_memory_bytes_ += chunk.size_bytes;
-    return;
+    return release_block(std::move(chunk));
   }
   errno = EIO;  // A short read sets none.
   if (std::cmp_not_equal(pread(descriptor_, output.extend(chunk.size_bytes), chunk.size_bytes,

@@ -43,11 +43,16 @@ class SpillFile {
   void take_chunk(Chunk chunk, ByteBuffer& output);
 
  private:
-  bool reserve_memory(size_t size_bytes);
+  // Returns null if the memory is used up.
+  std::unique_ptr<char[]> allocate_block(size_t size_bytes);
+  void release_block(Chunk chunk);
   uint64_t allocate_offset();
 
   std::mutex mutex_;  // Not held while a chunk is copied.
   uint64_t free_memory_bytes_;
+  // The allocator would keep a block for the thread that allocated it, and so up to double the
+  // memory.
+  std::vector<std::unique_ptr<char[]>> free_blocks_;
   int descriptor_ = -1;
   uint64_t end_offset_ = 0;
   std::vector<uint64_t> free_offsets_;

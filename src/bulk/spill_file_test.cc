@@ -42,5 +42,20 @@ TEST(SpillQueueTest, TakesOnlyTheSpaceOfItsRecordsAtAnyRecordSize) {
   }
 }
 
+TEST(SpillFileTest, ReusesItsMemoryBeforeItUsesTheFile) {
+  const std::string bytes(SpillFile::chunk_capacity_bytes, 'a');
+  SpillFile file(bytes.size());
+  SpillFile::Chunk first = file.write_chunk(bytes);
+  const char* const block = first.bytes.get();
+  EXPECT_EQ(measure_spill_bytes(), 0);
+  SpillFile::Chunk second = file.write_chunk("b");
+  EXPECT_EQ(measure_spill_bytes(), 1);
+  ByteBuffer output;
+  file.take_chunk(std::move(first), output);
+  file.take_chunk(std::move(second), output);
+  EXPECT_TRUE(output.view() == bytes + "b");
+  EXPECT_EQ(file.write_chunk(bytes).bytes.get(), block);
+}
+
 }  // namespace
 }  // namespace hivegraph::bulk
