@@ -274,6 +274,13 @@ def test_input_beyond_the_memory_goes_through_the_temporary_directory(
     }
 
 
+def test_largest_sample_fits_into_one_command(cluster: Cluster) -> None:
+    # A partition among many samples each of its edges.
+    options = ["--load", "--bulk", "--scale=2", "--client-count=500"]
+    assert cluster.run_json("generate", *options)["edge_count"] > 150_000
+    assert cluster.connect().execute_command("BULK.STATUS", "follow")[5] == 1
+
+
 def test_generator_loads_from_several_processes(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(server_arguments=SMALL_SPLIT_LIMITS)
     graph = ["--scale=0.005", "--hub-followers=20000", "--following=5000"]

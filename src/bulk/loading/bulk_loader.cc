@@ -23,7 +23,8 @@ constexpr uint64_t memory_bytes_per_thread = 64 * mebibyte;
 constexpr uint64_t reserved_memory_bytes = 64 * mebibyte;
 constexpr size_t max_thread_count = 16;
 
-constexpr size_t max_sample_count = 160'000;  // They fit into one command.
+// Of all types together. They take 1.9 MB of the 2 MiB that a command may have.
+constexpr size_t max_sample_count = 80'000;
 constexpr uint64_t min_edges_per_sample = 500;
 // Partition 0 gets this long to plan, and a second more for each `planned_edges_per_second`.
 constexpr std::chrono::seconds min_plan_timeout{10};
@@ -175,18 +176,20 @@ class BulkLoader {
   }
 
   client::Command build_plan_command() const {
-    size_t sample_count = 0;
-    for (const EncodedEdges& edges : encoded_types_) sample_count += edges.sample.size();
-    const size_t stride = 1 + (sample_count / (max_sample_count + 1));
+    uint64_t edge_count = 0;
+    for (const EncodedEdges& edges : encoded_types_) edge_count += edges.edge_count;
+    const uint64_t min_interval = 1 + (edge_count / max_sample_count);
     client::Command command = {"BULK.PLAN"};
     for (size_t type_index = 0; type_index < runs_.size(); ++type_index) {
       if (!runs_[type_index].needs_rows() || runs_[type_index].get_status().is_planned) continue;
       const EncodedEdges& edges = encoded_types_[type_index];
+      const uint64_t interval = std::max(min_interval, edges.sample_interval);
       std::string packed_edges;
-      for (size_t index = stride - 1; index < edges.sample.size(); index += stride) {
-        packed_edges += view_bytes(edges.sample[index]);
+      for (uint64_t rank = interval; rank <= edges.sample.size() * edges.sample_interval;
+           rank += interval) {
+        packed_edges += view_bytes(edges.sample[(rank - 1) / edges.sample_interval]);
       }
-      const uint64_t weight = edges.sample_interval * stride * options_.partition.count;
+      const uint64_t weight = interval * options_.partition.count;
       command.insert(command.end(),
                      {runs_[type_index].get_edge_type(), std::to_string(weight), packed_edges});
     }
