@@ -1,15 +1,13 @@
 """The known issues of the change stream."""
 
-from contextlib import suppress
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import redis
 from change_stream import open_consumer, read_stream_info
 from harness import Cluster, wait_until
-from known_issues import detect_known_issue, expect_known_issue
 
 
-@expect_known_issue("CHANGES.RETAIN 0 needs every shard")
 def test_stopping_the_stream_ends_the_refusals_of_a_full_outbox(start_cluster) -> None:
     cluster = start_cluster(replica_count=1, memory_mib=128)
     cluster.connect().execute_command("CHANGES.RETAIN", 3600)
@@ -29,13 +27,18 @@ def test_stopping_the_stream_ends_the_refusals_of_a_full_outbox(start_cluster) -
 
     with pytest.raises(redis.ResponseError, match=r"^OVERLOADED "):
         write_values()
-    with suppress(redis.ResponseError):
+    with pytest.raises(redis.ResponseError, match=r"^INDETERMINATE "):
         client.execute_command("CHANGES.RETAIN", 0)
-    with detect_known_issue(redis.ResponseError):
-        assert client.execute_command("KV.PUT", "key", "value") == b"OK"
+    write_values()
+    lost_node.start()
+    cluster.wait_until_healthy()
+    assert read_stream_info(client)["retention_seconds"] == 0
+    client.execute_command("CHANGES.RETAIN", 3600)
+    consumer = open_consumer(client, "FROM", "OLDEST", "ALL")
+    client.execute_command("KV.PUT", "key", "value")
+    assert [change.properties for change in consumer.read_until_now(client)] == [b"value"]
 
 
-@expect_known_issue("MAXBYTES drops the position of a cursor from the oldest record at once")
 def test_oldest_cursor_outlasts_one_more_write_at_the_size_limit(cluster: Cluster) -> None:
     client = cluster.connect()
     client.execute_command("CHANGES.RETAIN", 3600, "MAXBYTES", 17 * 2**20)
@@ -52,5 +55,19 @@ def test_oldest_cursor_outlasts_one_more_write_at_the_size_limit(cluster: Cluste
     oldest = open_consumer(client, "FROM", "OLDEST", "ALL")
     write_values(1)
     wait_until(lambda: read_stream_info(client)["retained_bytes"] <= 2**20, "the limit holds")
-    with detect_known_issue(redis.ResponseError):
-        assert oldest.read_page(client)
+    assert oldest.read_page(client)
+
+
+def test_shutdown_answers_a_blocked_read(cluster: Cluster) -> None:
+    client = cluster.connect()
+    client.execute_command("CHANGES.RETAIN", 3600)
+    consumer = open_consumer(client)
+    observer = cluster.connect()
+    with ThreadPoolExecutor() as executor:
+        page = executor.submit(consumer.read_page, client, "BLOCK", 60_000)
+        wait_until(
+            lambda: any(entry["cmd"].upper() == "CHANGES.READ" for entry in observer.client_list()),
+            "the read is blocked",
+        )
+        assert cluster.nodes[0].stop() == 0
+        assert page.result() == []

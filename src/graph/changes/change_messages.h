@@ -26,9 +26,11 @@ struct ChangeRetention {
   uint64_t segment_size_bytes = 0;
 
   bool is_enabled() const { return seconds > 0; }
-  bool is_partition_too_large(uint64_t size_bytes) const {
-    return max_bytes != 0 && size_bytes > max_bytes / change_partition_count;
+  uint64_t get_partition_limit_bytes() const {
+    return max_bytes == 0 ? UINT64_MAX : max_bytes / change_partition_count;
   }
+  // Records expire twice this far below the limit, and stay readable for this many more bytes.
+  uint64_t get_grace_bytes() const { return get_partition_limit_bytes() / 16; }
   auto operator<=>(const ChangeRetention&) const = default;
 };
 

@@ -176,14 +176,20 @@ void ChangePartition::expire_records(const ExpireCommand& command, storage::Muta
 }
 
 void ChangePartition::drop_expired_records(const ChangeRetention& retention) {
-  if (retention.is_partition_too_large(get_end().offset_bytes - state_.start.offset_bytes)) {
-    state_.start = state_.next_start = state_.unexpired_start;
-  }
   const Duration grace_period =
       std::min<Duration>(std::chrono::seconds(retention.seconds), max_grace_period);
-  if (state_.age - state_.next_start_age < grace_period) return;
-  state_.start = std::exchange(state_.next_start, state_.unexpired_start);
-  state_.next_start_age = state_.age;
+  if (state_.age - state_.next_start_age >= grace_period ||
+      state_.unexpired_start.offset_bytes - state_.next_start.offset_bytes >
+          retention.get_grace_bytes()) {
+    state_.start = std::exchange(state_.next_start, state_.unexpired_start);
+    state_.next_start_age = state_.age;
+  }
+  const auto is_too_large = [&] {
+    return get_end().offset_bytes - state_.start.offset_bytes >
+           retention.get_partition_limit_bytes();
+  };
+  if (is_too_large()) state_.start = std::exchange(state_.next_start, state_.unexpired_start);
+  if (is_too_large()) state_.start = state_.unexpired_start;
 }
 
 uint64_t ChangePartition::compute_resolved_time_ms() const {

@@ -85,9 +85,9 @@ class ChangePartition {
   // record.
   void advance_age(ClusterTime now, storage::MutationBatch& batch);
   void expire_records(const ExpireCommand& command, storage::MutationBatch& batch);
-  // An expired record stays readable for one to two grace periods, unless the partition exceeds its
-  // size limit. Otherwise the next expiry would end a cursor from the oldest record before its
-  // consumer could get ahead.
+  // An expired record stays readable for one to two grace periods, or while one to two times the
+  // grace bytes expire, unless the partition exceeds its size limit. Otherwise the next expiry
+  // would end a cursor from the oldest record before its consumer could get ahead.
   void drop_expired_records(const ChangeRetention& retention);
 
   // These three are for a leader, and return nullopt while a row loads.

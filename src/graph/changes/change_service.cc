@@ -35,6 +35,12 @@ absl::Status convert_status(PartitionStatus status) {
   }
 }
 
+absl::Status create_partial_retention_error(const absl::Status& cause) {
+  return absl::UnknownError(
+      fmt::format("some shards may lack the retention, so repeat the command: {}",
+                  std::string(cause.message())));
+}
+
 // Divides the keys of all sources into ranges with equally many known shards.
 std::vector<KeyRange> divide_source_keys(const kv::RouteTable& routes) {
   std::vector<KeyRange> ranges;
@@ -118,14 +124,53 @@ Task<absl::StatusOr<ChangeStreamStatus>> ChangeService::exchange_retention(
   co_return status;
 }
 
+// Recording generations are odd, so the next one of any shard is a stop. The other shards learn the
+// greatest one from their shipments and their partitions.
+Task<> ChangeService::stop_range(KeyRange range, MonotonicTime deadline) {
+  for (ChangeRetention stop; range.start < range.end;) {
+    const bool is_write = stop != ChangeRetention{};
+    std::vector<Request> request = {
+        {range.start, format_change_message(ChangeMessageKind::Configure, ConfigureCommand{stop})}};
+    const auto replies = co_await send_requests(
+        std::move(request), is_write ? kv::RequestKind::Write : kv::RequestKind::Read, deadline);
+    if (!replies.ok()) co_return;
+    auto reply = decode_trusted<ConfigureReply>(replies->front());
+    if (reply.retention.is_enabled() && !is_write) {
+      stop = {reply.retention.generation + 1, reply.retention.revision + 1};
+    } else {
+      stop = {};
+      range.start = std::move(reply.next_key);
+    }
+  }
+}
+
+Task<> ChangeService::stop_available_shards(MonotonicTime deadline) {
+  const std::vector<KeyRange> ranges = divide_source_keys(context_.router.get_routes());
+  co_await await_callback([&](auto on_done) {
+    const auto progress =
+        std::make_shared<std::pair<size_t, Callback<>>>(ranges.size(), std::move(on_done));
+    for (const KeyRange& range : ranges) {
+      spawn_task(stop_range(range, deadline), [progress] {
+        if (--progress->first == 0) progress->second();
+      });
+    }
+  });
+}
+
 // Every shard is read first, because any one can have lost its latest retention in a recovery.
 Task<absl::Status> ChangeService::set_retention(uint64_t seconds, uint64_t max_bytes,
                                                 MonotonicTime deadline) {
-  CO_ASSIGN_OR_RETURN(const ChangeStreamStatus old_status,
-                      co_await exchange_retention({}, kv::RequestKind::Read, deadline));
+  const MonotonicTime read_deadline =
+      seconds > 0 ? deadline : deadline - ((deadline - context_.reactor.get_time()) / 2);
+  const auto old_status = co_await exchange_retention({}, kv::RequestKind::Read, read_deadline);
+  if (!old_status.ok()) {
+    if (seconds > 0) co_return old_status.status();
+    co_await stop_available_shards(deadline);
+    co_return create_partial_retention_error(old_status.status());
+  }
   // A run that begins after this check finds the retention before it opens its type, and aborts.
   if (seconds > 0) CO_RETURN_IF_ERROR(co_await BulkService(context_).check_no_run(deadline));
-  const ChangeRetention& old = old_status.retention;
+  const ChangeRetention& old = old_status->retention;
   const ChangeRetention retention{old.generation + (old.is_enabled() == (seconds > 0) ? 0 : 1),
                                   old.revision + 1, seconds, max_bytes,
                                   context_.options.change_segment_bytes};
@@ -137,9 +182,7 @@ Task<absl::Status> ChangeService::set_retention(uint64_t seconds, uint64_t max_b
   }
   // FailedPrecondition means that a concurrent call has stopped the stream, after this one.
   if (status.ok() || absl::IsFailedPrecondition(status)) co_return absl::OkStatus();
-  co_return absl::UnknownError(
-      fmt::format("some shards may lack the retention, so repeat the command: {}",
-                  std::string(status.message())));
+  co_return create_partial_retention_error(status);
 }
 
 Task<absl::StatusOr<ChangeStreamStatus>> ChangeService::fetch_status(MonotonicTime deadline) {
@@ -348,10 +391,11 @@ std::vector<size_t> ChangeService::start_polls(const ChangeCursor& cursor) {
   return indexes;
 }
 
-Task<> ChangeService::wait_for_changes(ChangeRead read, MonotonicTime end_time) {
+Task<> ChangeService::wait_for_changes(ChangeRead read, MonotonicTime end_time,
+                                       std::function<bool()> is_cancelled) {
   Reactor& reactor = context_.reactor;
   read.limit = 0;
-  for (uint64_t skipped_bytes = 0; reactor.get_time() < end_time;) {
+  for (uint64_t skipped_bytes = 0; reactor.get_time() < end_time && !is_cancelled();) {
     if (const std::vector<size_t> indexes = start_polls(read.cursor); !indexes.empty()) {
       const auto pages = co_await read_partitions(read, indexes, reactor.get_time() + poll_timeout);
       for (size_t index = 0; index < indexes.size(); ++index) {

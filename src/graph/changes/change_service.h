@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -59,8 +60,10 @@ class ChangeService {
   Task<absl::StatusOr<std::vector<ChangeCursor>>> create_cursors(CursorRequest request,
                                                                  MonotonicTime deadline);
   Task<absl::StatusOr<ChangePage>> read_changes(ChangeRead read, MonotonicTime deadline);
-  // Returns at `end_time`, or earlier if read_changes() can return a record or an error.
-  Task<> wait_for_changes(ChangeRead read, MonotonicTime end_time);
+  // Returns at `end_time`, or earlier if read_changes() can return a record or an error, or if
+  // `is_cancelled` returns true.
+  Task<> wait_for_changes(ChangeRead read, MonotonicTime end_time,
+                          std::function<bool()> is_cancelled);
 
   // These two add a record that no write causes, unless the cluster has no retention.
   void record_type(std::string_view name, const kv::WriteOptions& options,
@@ -92,6 +95,9 @@ class ChangeService {
   Task<absl::StatusOr<ChangeStreamStatus>> exchange_retention(ChangeRetention retention,
                                                               kv::RequestKind kind,
                                                               MonotonicTime deadline);
+  // Stops the recording in each shard that answers, so that a full outbox refuses no more writes.
+  Task<> stop_available_shards(MonotonicTime deadline);
+  Task<> stop_range(KeyRange range, MonotonicTime deadline);
   // Waits until the partitions have started.
   Task<absl::StatusOr<std::vector<LocateReply>>> locate_starts(CursorRequest request,
                                                                MonotonicTime deadline);

@@ -30,6 +30,7 @@ void ChangeShipper::run_cycle() {
     return;
   }
   next_idle_cycle_time_ = now + idle_interval;
+  can_expedite_ = false;
   AdvanceCommand command{generation_, changes_.get_wall_time_ms()};
   for (size_t index = 0; index < queues_.size(); ++index) {
     if (queues_[index].phase != Phase::Acknowledged) continue;
@@ -52,6 +53,11 @@ void ChangeShipper::ship_queues() {
       ship_queue(index, resolved_time_ms);
     }
   }
+  can_expedite_ = outbox.count_bytes() == 0;
+}
+
+void ChangeShipper::expedite_cycle() {
+  if (std::exchange(can_expedite_, false)) timer_->schedule_after(0s);
 }
 
 void ChangeShipper::ship_queue(size_t index, uint64_t resolved_time_ms) {
@@ -81,7 +87,8 @@ void ChangeShipper::handle_reply(size_t index, bool has_backlog,
   changes_.offer_retention(retention);
   if (retention.generation != generation_) return;
   queues_[index].phase = Phase::Acknowledged;
-  if (has_backlog) timer_->schedule_after(0s);
+  can_expedite_ = true;
+  if (has_backlog || changes_.is_outbox_filling()) expedite_cycle();
 }
 
 }  // namespace hivegraph::graph

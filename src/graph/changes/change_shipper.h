@@ -22,6 +22,9 @@ class ChangeShipper {
 
   // Call it when an Advance command has applied.
   void ship_queues();
+  // Starts the next cycle now if the last one left the outbox empty or has been acknowledged.
+  // Otherwise its reply does.
+  void expedite_cycle();
 
  private:
   enum class Phase : uint8_t {
@@ -45,6 +48,7 @@ class ChangeShipper {
   const uint64_t generation_;
   std::vector<QueueState> queues_;  // With the indexes of Outbox::queues.
   std::optional<kv::ProposalNumber> last_advance_;
+  bool can_expedite_ = false;
   MonotonicTime next_idle_cycle_time_;
   std::unique_ptr<Timer> timer_;
   Lifetime lifetime_;

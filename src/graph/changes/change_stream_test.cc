@@ -222,7 +222,8 @@ TEST_F(ChangeStreamTest, WaitersShareTheirPollsAndAllSeeAChange) {
   };
   size_t waiter_count = 0;
   for (; waiter_count < 100; ++waiter_count) {
-    spawn_task(get_service(0).get_changes().wait_for_changes({cursor_}, get_deadline(60s)),
+    spawn_task(get_service(0).get_changes().wait_for_changes({cursor_}, get_deadline(60s),
+                                                             [] { return false; }),
                [&] { --waiter_count; });
     sleep_for(1ms);
   }

@@ -65,7 +65,7 @@ bool PartitionKeeper::is_expired(const ChangePartition& partition,
   const uint64_t size_bytes = partition.get_end().offset_bytes - header.offset_bytes;
   return partition.get_state().age - header.last_append_age >
              std::chrono::seconds(retention.seconds) ||
-         retention.is_partition_too_large(size_bytes);
+         size_bytes > retention.get_partition_limit_bytes() - (2 * retention.get_grace_bytes());
 }
 
 bool PartitionKeeper::find_expired_records(const ChangePartition& partition,

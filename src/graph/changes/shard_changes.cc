@@ -11,14 +11,13 @@ namespace hivegraph::graph {
 namespace {
 
 // Segments expire whole, so a partition's share of the limit must hold several.
-constexpr uint64_t min_retained_segment_count = 8;
+constexpr uint64_t min_retained_segment_count = 32;
 // An outbox below this size is not the cause of a reactor's shortage of memory.
 constexpr size_t min_refusing_outbox_bytes = 64 * kibibyte;
 
 uint64_t get_segment_size_bytes(const ChangeRetention& retention) {
-  if (retention.max_bytes == 0) return retention.segment_size_bytes;
   return std::min(retention.segment_size_bytes,
-                  retention.max_bytes / change_partition_count / min_retained_segment_count);
+                  retention.get_partition_limit_bytes() / min_retained_segment_count);
 }
 
 }  // namespace
@@ -124,6 +123,7 @@ void ShardChanges::add_record(const ChangeRecord& record) {
   const size_t size_bytes = source_.outbox.add_record(record);
   outbox_bytes_ += size_bytes;
   totals_->outbox_bytes += size_bytes;
+  if (shipper_ && is_outbox_filling()) shipper_->expedite_cycle();
 }
 
 void ShardChanges::update_outbox_size() {
@@ -131,11 +131,14 @@ void ShardChanges::update_outbox_size() {
   totals_->outbox_bytes += outbox_bytes_;
 }
 
-absl::Status ShardChanges::admit_write(bool is_removal) const {
-  if (outbox_bytes_ < min_refusing_outbox_bytes) return absl::OkStatus();
+bool ShardChanges::exceeds_outbox_share(size_t divisor) const {
+  if (outbox_bytes_ < min_refusing_outbox_bytes) return false;
   const ReactorContext& common = context_->common;
-  const size_t limit_bytes = common.options.write_state_bytes / (is_removal ? 2 : 4);
-  if (totals_->outbox_bytes * common.reactor_count < limit_bytes) return absl::OkStatus();
+  return totals_->outbox_bytes * common.reactor_count >= common.options.write_state_bytes / divisor;
+}
+
+absl::Status ShardChanges::admit_write(bool is_removal) const {
+  if (!exceeds_outbox_share(is_removal ? 2 : 4)) return absl::OkStatus();
   return absl::ResourceExhaustedError(
       fmt::format("shard {} has {} bytes of changes that the change stream has not stored yet",
                   shard_.get_descriptor().id, outbox_bytes_));

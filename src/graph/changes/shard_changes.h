@@ -76,6 +76,8 @@ class ShardChanges final : public kv::ChangeRecorder {
   kv::Shard& get_shard() const { return shard_; }
   const ChangeRetention& get_retention() const { return source_.retention; }
   const Outbox& get_outbox() const { return source_.outbox; }
+  // Whether a quarter of the memory at which it refuses writes is in use.
+  bool is_outbox_filling() const { return exceeds_outbox_share(16); }
   // Until then, the partitions can lack rows.
   bool is_loss_unapplied() const { return is_loss_unapplied_; }
   const std::vector<ChangePartition>& get_partitions() const { return partitions_; }
@@ -114,6 +116,8 @@ class ShardChanges final : public kv::ChangeRecorder {
   std::string take_previous_properties(const EdgeId& edge, const kv::CommandFields& fields);
   void add_record(const ChangeRecord& record);
   void update_outbox_size();
+  // Whether this outbox is large, and all take that part of the memory for the state of writes.
+  bool exceeds_outbox_share(size_t divisor) const;
   void set_enabled(bool is_enabled);
 
   void adopt_retention(const ChangeRetention& retention);

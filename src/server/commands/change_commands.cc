@@ -223,7 +223,8 @@ void read_changes(Request& request, ArgumentReader& arguments) {
     request.retain_arguments();
     const MonotonicTime end_time =
         services.reactor.get_time() + std::chrono::milliseconds(block_ms);
-    spawn_task(services.graph.get_changes().wait_for_changes(std::move(read), end_time),
+    spawn_task(services.graph.get_changes().wait_for_changes(
+                   std::move(read), end_time, [&request] { return request.is_draining(); }),
                [&request] { request.run_handler(); });
     return;
   }

@@ -54,6 +54,10 @@ MonotonicTime Request::get_time() const {
 
 Services& Request::get_services() const { return connection_->get_frontend().get_services(); }
 
+bool Request::is_draining() const {
+  return connection_->get_frontend().get_drain_phase() != DrainPhase::None;
+}
+
 Session& Request::get_session() const { return connection_->get_session(); }
 
 void Request::reserve_window(size_t size_bytes) {

@@ -74,6 +74,8 @@ class alignas(cache_line_size_bytes) Request : public ClaimSet {
   Services& get_services() const;
   Session& get_session() const;
   MonotonicTime get_deadline() const;
+  // Whether the node is shutting down, so that a request that waits by choice should end.
+  bool is_draining() const;
   // For a write. `client_deadline` can shorten it.
   kv::WriteDeadline get_write_deadline(MonotonicTime client_deadline = MonotonicTime::max()) const {
     return {client_deadline, rpc::Uptime(deadline_)};
