@@ -78,3 +78,12 @@ A tester who wrote none of this found no lost, repeated or reordered record, and
 - The 16 partitions are fixed, and one holds all changes of keys. At 400,000 writes a second, a day makes each about 73 GB, which a move copies whole.
 - Every shard ships, even one that holds only part of an `IN` list.
 - A recovery drops a partition's earlier records, although most of them are still true.
+
+## Four limits of the first version
+
+| Limit | Change |
+|---|---|
+| A shutdown closed a blocked read | The wait ends at its next poll once the frontend drains. |
+| `CHANGES.RETAIN 0` needed every shard, exactly when an unavailable partition made writes fail | After half of its time it stops each reachable shard at that shard's own next generation. Recording generations are odd, so no global read is needed, and the greatest spreads as before. |
+| At `MAXBYTES`, the next write expired a cursor from the oldest record | Records expire at 7/8 of the limit, and the grace period also ends after 1/16 of it. New cursors lose that eighth. |
+| An outbox of a small node holds one value of 1 MiB, and emptied every 100 ms | One that is a quarter full ships at once. Sequential puts of 1 MiB on three nodes of 128 MiB rose from 11 to 31 a second, against 84 to 97 without a retention (two runs of 3 s each, on four shared cores). The rest is the second replicated copy, which each put waits for. |

@@ -47,3 +47,7 @@ The directory's claim was a subdirectory, which cannot tell a killed backup from
 Each part is a complete backup of an interval of source hashes, with its own chain of increments, so its processes share nothing. The processes of a restore share
 one key, which they change by compare-and-swap. Only the holder of its claim checks that the cluster is empty: another's check would wait for a
 type that a third process has begun to load in bulk, and that load would wait for the checking process.
+
+A bulk load needs all processes to begin and finish the same types, but parts that ended at different times can list different ones. The first process therefore
+stores its choice in that key, and every other type takes the normal write path. The run's name contains the claim, since a finished run of an earlier restore of
+the same backup would otherwise make `--resume` skip a type. A process samples only its own interval of sources, so its plan replaces them by evenly spread ones.

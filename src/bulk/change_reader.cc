@@ -48,11 +48,15 @@ Change decode_change(const client::Reply& record) {
 
 }  // namespace
 
-uint64_t read_latest_commit_time_ms(client::Client& client) {
+uint64_t read_stream_field(client::Client& client, std::string_view name) {
   const client::Reply info = client.execute({"CHANGES.INFO"}, client::Retry::Always);
   size_t index = 0;
-  while (info.get_element(index).get_string() != "latest_time") index += 2;
-  return std::max<uint64_t>(info.get_element(index + 1).get_unsigned(), 1);
+  while (info.get_element(index).get_string() != name) index += 2;
+  return info.get_element(index + 1).get_unsigned();
+}
+
+uint64_t read_latest_commit_time_ms(client::Client& client) {
+  return std::max<uint64_t>(read_stream_field(client, "latest_time"), 1);
 }
 
 absl::StatusOr<std::vector<Change>> ChangeReader::read_page(client::Client& client) {

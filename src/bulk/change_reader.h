@@ -28,6 +28,9 @@ struct Change {
   std::string_view previous_properties;
 };
 
+// Returns one field of CHANGES.INFO.
+uint64_t read_stream_field(client::Client& client, std::string_view name);
+
 // Returns a positive commit time that no acknowledged or visible change exceeds. It depends on no
 // clock of this machine.
 uint64_t read_latest_commit_time_ms(client::Client& client);

@@ -20,6 +20,7 @@ struct BackupCommandOptions : ReportOptions {
 
 struct RestoreCommandOptions : ReportOptions {
   bulk::RestoreSelection selection;
+  bulk::BulkResources resources;
   bool resumes = false;
   bool is_dry_run = false;
 };
@@ -60,9 +61,12 @@ absl::StatusOr<Report> run_restore(const RestoreCommandOptions& options) {
   ASSIGN_OR_RETURN(const auto chains, bulk::validate_chains(options.selection));
   std::optional<bulk::ClientPool> pool;
   if (!options.is_dry_run) pool.emplace(options.connection, options.connection_count);
+  bulk::BulkResources resources = options.resources;
+  resources.connection_count = options.connection_count;
   const auto mode = options.resumes ? bulk::RestoreMode::Resume : bulk::RestoreMode::Start;
-  ASSIGN_OR_RETURN(const auto summary,
-                   bulk::restore_backup(pool ? &*pool : nullptr, options.selection, chains, mode));
+  ASSIGN_OR_RETURN(
+      const auto summary,
+      bulk::restore_backup(pool ? &*pool : nullptr, options.selection, chains, mode, resources));
   Report report = create_report(options.is_dry_run ? "Validated" : "Restored", summary.counts,
                                 summary.type_count, summary.until_ms);
   if (summary.awaits_other_partitions) report.text += "; other partitions have yet to finish";
@@ -123,6 +127,7 @@ void add_restore_command(CLI::App& app) {
   command.add_flag("--dry-run", options->is_dry_run,
                    "Check the backups without contacting a cluster");
   add_partition_option(command, selection.partition);
+  add_bulk_memory_option(command, options->resources);
 }
 
 }  // namespace

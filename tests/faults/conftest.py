@@ -14,6 +14,7 @@ from recorded_run import record_run
 def pytest_addoption(parser):
     parser.addoption("--seed", type=int, default=1, help="first seed of test_random_faults")
     parser.addoption("--seed-count", type=int, default=25, help="number of seeds")
+    parser.addoption("--race-rounds", type=int, default=0, help="of test_many_conditional_races")
 
 
 def pytest_generate_tests(metafunc):

@@ -9,6 +9,7 @@ from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
+import pytest
 from cold_edges import BATCH_SIZE, EDGE_TYPE
 from edge_files import HUB_ID, export_edges, generate_edges, import_edges, parse_export
 from edge_model import EdgeModel, run_writer
@@ -88,26 +89,36 @@ def call_under_faults(run, function):
         return future.result()
 
 
-def wait_for_first_edges(run, restore_process) -> None:
-    wait_until(
-        lambda: run.nodes[0].try_command("EDGE.DEGREE", EDGE_TYPE, "IN", HUB_ID),
-        "the restore has written edges",
-    )
+def wait_for_first_edges(run, restore_process, is_bulk: bool) -> None:
+    def is_sending_rows() -> bool:
+        status = run.nodes[0].try_command("BULK.STATUS", EDGE_TYPE)
+        return bool(status) and status[0] == b"loading" and status[5] == 1
+
+    if is_bulk:
+        # No command shows the rows of a bulk load. They follow its plan, over tens of disk delays.
+        wait_until(is_sending_rows, "the restore has planned its shards")
+        time.sleep(2)
+        wait_until(is_sending_rows, "the restore is still sending rows")
+    else:
+        wait_until(
+            lambda: run.nodes[0].try_command("EDGE.DEGREE", EDGE_TYPE, "IN", HUB_ID),
+            "the restore has written edges",
+        )
     assert restore_process.poll() is None, "the restore ended before the fault"
 
 
-def restore_through_lost_majority(run, command: list[str]) -> None:
+def restore_through_lost_majority(run, command: list[str], is_bulk: bool) -> None:
     with start_program(*command) as process:
         with delay_disks(run, run.nodes, delay_seconds=0.2):
-            wait_for_first_edges(run, process)
+            wait_for_first_edges(run, process, is_bulk)
             kill_majority(run)
         run.wait_for_recovery()
         assert process.wait(timeout=180) == 0
 
 
-def resume_killed_restore(run, command: list[str]) -> None:
+def resume_killed_restore(run, command: list[str], is_bulk: bool) -> None:
     with start_program(*command) as process, delay_disks(run, run.nodes, delay_seconds=0.2):
-        wait_for_first_edges(run, process)
+        wait_for_first_edges(run, process, is_bulk)
         with kill_nodes(run, run.nodes):
             process.kill()
     run.start_stopped_nodes()
@@ -126,7 +137,8 @@ def check_changing_keys(run, history: KeyHistory, backup: Backup) -> None:
     assert any(values)
 
 
-def test_backup_and_restore_under_faults(start_run, seed, tmp_path):
+@pytest.mark.parametrize("is_bulk", [False, True], ids=["ordinary", "bulk"])
+def test_backup_and_restore_under_faults(start_run, seed, tmp_path, is_bulk):
     options = get_run_options(seed) | {"server_options": {"split-link-count": 8192}}
     constant_edges = generate_edges(CONSTANT_EDGE_COUNT, seed)
     history = EdgeHistory()
@@ -146,7 +158,9 @@ def test_backup_and_restore_under_faults(start_run, seed, tmp_path):
     restore_functions = (restore_through_lost_majority, resume_killed_restore)
     for backup, restore_backup in zip(backups, restore_functions, strict=True):
         with start_unloaded_run(tmp_path / restore_backup.__name__, **options) as run:
-            restore_backup(run, run.cluster.build_command("restore", backup.directory))
+            if not is_bulk:  # A retention makes the restore take the normal write path.
+                run.cluster.connect().execute_command("CHANGES.RETAIN", 3600)
+            restore_backup(run, run.cluster.build_command("restore", backup.directory), is_bulk)
             run.wait_for_recovery()
             edges = export_edges(run.cluster, EDGE_TYPE)
             for edge in CHANGING_EDGES:

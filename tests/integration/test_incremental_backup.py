@@ -65,6 +65,10 @@ def capture_state(cluster: Cluster) -> tuple[int, Contents]:
     return get_unix_time_ms(), read_cluster_contents(cluster)
 
 
+def get_bulk_state(cluster: Cluster) -> bytes:
+    return cluster.connect().execute_command("BULK.STATUS", "follow")[0]
+
+
 def run_refused(cluster: Cluster, *arguments: object) -> str:
     result = cluster.run(*arguments, check=False)
     assert result.returncode != 0
@@ -113,6 +117,7 @@ def test_restores_the_state_at_a_time(
     report = cluster.run_json("restore", *history.directories, "--until", time_ms)
     assert read_cluster_contents(cluster) == expected_contents
     assert report["end_time_ms"] == time_ms
+    assert get_bulk_state(cluster) == b"complete"
     expected_purges = [str(PURGED_VERTEX)] if state_index < 3 else []
     assert [purge["vertex"] for purge in report["later_purges"]] == expected_purges
     assert cluster.run_json("verify")["findings"] == []
@@ -134,10 +139,50 @@ def test_restores_into_a_cluster_with_a_retention(
     cluster.connect().execute_command("CHANGES.RETAIN", 3600)
     cluster.run("backup", tmp_path / "empty")
     cluster.run("restore", *history.directories)
+    assert get_bulk_state(cluster) == b"none"
     cluster.run("backup", tmp_path / "increment", "--incremental", tmp_path / "empty")
     copy = start_node()
     copy.run("restore", tmp_path / "empty", tmp_path / "increment")
     assert read_cluster_contents(cluster) == read_cluster_contents(copy) == history.states[-1][1]
+
+
+def test_restore_beyond_the_temporary_space_uses_ordinary_writes(
+    start_node: StartCluster, tmp_path: Path
+) -> None:
+    records = [(source, 1, 2, b"") for source in range(100)]
+    # The manifest's count decides, and the last check then finds it wrong.
+    directory = write_backup(tmp_path / "backup", records, missing_record_count=10**15)
+    cluster = start_node()
+    assert "got 100" in run_refused(cluster, "restore", directory)
+    assert get_bulk_state(cluster) == b"none"
+    assert len(read_cluster_contents(cluster).edges_by_type["follow"]) == len(records)
+
+
+@pytest.mark.parametrize("command", [b"BULK.BEGIN", b"BULK.ROWS", b"BULK.FINISH", b"KV.DELETE"])
+@pytest.mark.parametrize("process_count", [1, 2])
+def test_resume_completes_a_restore_that_was_killed_at(
+    history: History, start_node: StartCluster, command: bytes, process_count: int
+) -> None:
+    cluster = start_node()
+    if process_count > 1:
+        cluster.run("restore", *history.directories, "--partition=1/2")
+    arguments = ("restore", *history.directories, f"--partition=0/{process_count}")
+    is_blocked = threading.Event()
+
+    def block_command(data: bytes) -> bool:
+        if command in data:
+            is_blocked.set()
+        return not is_blocked.is_set()
+
+    with (
+        start_proxy(cluster.nodes[0].port, block_command, hide_nodes) as port,
+        start_program(BINARY_PATH, *arguments, f"--address={HOST}:{port}"),
+    ):
+        wait_until(is_blocked.is_set, "the restore has sent the command")
+    assert "--resume" in run_refused(cluster, *arguments)
+    assert cluster.run_json(*arguments, "--resume")["is_complete"]
+    assert get_bulk_state(cluster) == b"complete"
+    assert read_cluster_contents(cluster) == history.states[-1][1]
 
 
 def test_until_includes_its_millisecond(start_node: StartCluster, tmp_path: Path) -> None:

@@ -161,6 +161,7 @@ class PartWriter {
                       manifest_.cluster_id != cluster_id ? "on another cluster"
                                                          : "with another --incremental"));
     }
+    if (base == nullptr && !checkpoint.is_null()) RETURN_IF_ERROR(check_no_new_loss());
     print_message(fmt::format("resuming the backup that began at {}, after {} records",
                               manifest_.start_time, count_records(manifest_.list_files())));
     return validate_files(path, manifest_);
@@ -195,6 +196,17 @@ class PartWriter {
             }};
   }
 
+  absl::Status check_no_new_loss() {
+    for (const std::string& id : read_loss_ids(client_)) {
+      if (contains(state_.loss_ids, id)) continue;
+      return absl::AbortedError(
+          id.starts_with("KV")
+              ? "a KV shard was recovered or restored during the backup, which can lack its keys"
+              : "a shard was recovered or restored since the backup began; start a new backup");
+    }
+    return absl::OkStatus();
+  }
+
   absl::Status copy_cluster() {
     ScanValidator validator(pool_, list_type_names(manifest_));
     RETURN_IF_ERROR(validator.validate_start());
@@ -205,13 +217,7 @@ class PartWriter {
         absl::IsNotFound(stream_status) || absl::IsDeadlineExceeded(stream_status);
     if (!lacks_changes) RETURN_IF_ERROR(stream_status);
     RETURN_IF_ERROR(validator.validate_end());
-    for (const std::string& id : read_loss_ids(client_)) {
-      if (contains(state_.loss_ids, id)) continue;
-      return absl::AbortedError(
-          id.starts_with("KV")
-              ? "a KV shard was recovered or restored during the backup, which can lack its keys"
-              : "a shard was recovered or restored since the backup began; start a new backup");
-    }
+    RETURN_IF_ERROR(check_no_new_loss());
     if (!lacks_changes) return absl::OkStatus();
     // The scan is complete by itself, as that of a cluster without a retention is.
     print_message(fmt::format(

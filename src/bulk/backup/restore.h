@@ -7,6 +7,7 @@
 #include "bulk/backup/backup_chain.h"
 #include "bulk/backup/restore_record.h"
 #include "bulk/client_pool.h"
+#include "bulk/loading/bulk_loader.h"
 
 namespace hivegraph::bulk {
 
@@ -29,6 +30,6 @@ struct RestoreSummary {
 // reads their changes.
 absl::StatusOr<RestoreSummary> restore_backup(ClientPool* pool, const RestoreSelection& selection,
                                               const std::vector<BackupChain>& chains,
-                                              RestoreMode mode);
+                                              RestoreMode mode, const BulkResources& resources);
 
 }  // namespace hivegraph::bulk

@@ -1,5 +1,5 @@
-// The record of a single process is its checksum. That of several is a JSON object with their job's
-// checksum, their edge types, and the checksum and the phase of each one that has started.
+// The record of a single process is its checksum and its claim. That of several is a JSON object
+// with their job's checksum, its claim, their plan, and the checksum and the phase of each one.
 #include "bulk/backup/restore_record.h"
 
 #include <chrono>
@@ -8,8 +8,8 @@
 #include <random>
 #include <thread>
 
+#include "bulk/backup/manifest.h"
 #include "bulk/key_scanner.h"
-#include "bulk/scanner.h"
 #include "bulk/type_enumerator.h"
 
 namespace hivegraph::bulk {
@@ -34,11 +34,8 @@ absl::Status check_cluster_is_empty(ClientPool& pool) {
   ASSIGN_OR_RETURN(const VerticesByType sources,
                    enumerate_small_types(pool, edge_types.size(), client::Direction::Out));
   for (size_t index = 0; index < edge_types.size(); ++index) {
-    const ScanRequest request{.edge_type = edge_types[index], .vertices = sources[index]};
-    RETURN_IF_ERROR(scan_all_lists(pool, request, [&](const ScanBatch& batch) {
-      if (batch.link_count == 0) return absl::OkStatus();
-      return create_not_empty_error(fmt::format("edges of type '{}'", request.edge_type));
-    }));
+    RETURN_IF_ERROR(
+        check_type_is_empty(pool, {.edge_type = edge_types[index], .vertices = sources[index]}));
   }
   const std::string record_key(unfinished_restore_key);
   const bool has_keys =
@@ -120,9 +117,7 @@ absl::Status start_single_process(ClientPool& pool, const std::string& checksum)
   // After a retry, only the claim in the record tells this restore's write from another's.
   const std::string owned_record = checksum + *claim;
   replace_record(client, claim, owned_record);
-  if (read_record(client) != owned_record) return conflict;
-  replace_record(client, owned_record, checksum);
-  return absl::OkStatus();
+  return read_record(client) == owned_record ? absl::OkStatus() : conflict;
 }
 
 // Only the holder of the claim checks the cluster. Another's check would wait for the bulk loads of
@@ -141,13 +136,17 @@ absl::Status start_job(ClientPool& pool, const RestoreProcess& process) {
       if (Clock::now() < takeover_time) continue;
     }
     ASSIGN_OR_RETURN(const Record claim, claim_empty_cluster(pool, record, process.job_checksum));
+    if (!claim) continue;
     const Json job = {{"checksum", process.job_checksum},
-                      {"edge_types", process.edge_types},
+                      {"claim", *claim},
+                      {"bulk_types", process.bulk_types},
                       {"processes", Json::object()}};
-    if (claim) replace_record(client, claim, job.dump());
+    replace_record(client, claim, job.dump());
   }
   return absl::OkStatus();
 }
+
+std::string get_run_name(std::string_view claim) { return "restore:" + compute_checksum(claim); }
 
 // Returns nullopt for the record of another restore.
 std::optional<Json> parse_job(const std::string& record, const RestoreProcess& process) {
@@ -160,8 +159,8 @@ Json& get_entry(Json& job, const RestoreProcess& process) {
   return job["processes"][fmt::to_string(process.partition.index)];
 }
 
-absl::StatusOr<std::vector<std::string>> join_job(client::Client& client,
-                                                  const RestoreProcess& process, RestoreMode mode) {
+absl::StatusOr<BulkPlan> join_job(client::Client& client, const RestoreProcess& process,
+                                  RestoreMode mode) {
   for (bool accepts_entry = mode == RestoreMode::Resume;; accepts_entry = true) {
     const Record record = read_record(client);
     if (!record || !has_started(record)) return create_no_restore_error();
@@ -176,7 +175,8 @@ absl::StatusOr<std::vector<std::string>> join_job(client::Client& client,
     if (entry["checksum"] != process.checksum) return create_other_restore_error();
     if (!accepts_entry) return create_same_restore_error();
     // The record must not end while this process writes again.
-    if (entry["is_finished"] == false) return (*job)["edge_types"].get<std::vector<std::string>>();
+    if (entry["is_finished"] == false)
+      return BulkPlan{get_run_name((*job)["claim"].get<std::string>()), (*job)["bulk_types"]};
     entry["is_finished"] = false;
     replace_record(client, record, job->dump());
   }
@@ -184,9 +184,15 @@ absl::StatusOr<std::vector<std::string>> join_job(client::Client& client,
 
 }  // namespace
 
-absl::StatusOr<std::vector<std::string>> record_restore_start(ClientPool& pool,
-                                                              const RestoreProcess& process,
-                                                              RestoreMode mode) {
+absl::Status check_type_is_empty(ClientPool& pool, const ScanRequest& request) {
+  return scan_all_lists(pool, request, [&](const ScanBatch& batch) {
+    if (batch.link_count == 0) return absl::OkStatus();
+    return create_not_empty_error(fmt::format("edges of type '{}'", request.edge_type));
+  });
+}
+
+absl::StatusOr<BulkPlan> record_restore_start(ClientPool& pool, const RestoreProcess& process,
+                                              RestoreMode mode) {
   client::Client& client = pool.get_control_client();
   if (process.partition.count > 1) {
     if (mode == RestoreMode::Start) RETURN_IF_ERROR(start_job(pool, process));
@@ -194,8 +200,9 @@ absl::StatusOr<std::vector<std::string>> record_restore_start(ClientPool& pool,
   }
   if (mode == RestoreMode::Start) RETURN_IF_ERROR(start_single_process(pool, process.checksum));
   // Of concurrent restores, only those of the recorded backup continue.
-  RETURN_IF_ERROR(check_single_record(read_record(client), process.checksum));
-  return process.edge_types;
+  const Record record = read_record(client);
+  RETURN_IF_ERROR(check_single_record(record, process.checksum));
+  return BulkPlan{get_run_name(record.value_or("")), process.bulk_types};
 }
 
 bool record_restore_end(client::Client& client, const RestoreProcess& process) {

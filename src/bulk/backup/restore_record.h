@@ -8,6 +8,7 @@
 
 #include "bulk/client_pool.h"
 #include "bulk/partition.h"
+#include "bulk/scanner.h"
 
 namespace hivegraph::bulk {
 
@@ -24,14 +25,21 @@ struct RestoreProcess {
   Partition partition;
   std::string checksum;      // Of the manifests that it reads, and the time that it restores.
   std::string job_checksum;  // Of what is equal in all processes.
-  std::vector<std::string> edge_types;
+  std::vector<std::string> bulk_types;  // Those that it would load in bulk.
 };
 
-// Records the start of `process`, or checks that record. Returns the edge types of the process that
-// started first, which all processes therefore agree on.
-absl::StatusOr<std::vector<std::string>> record_restore_start(ClientPool& pool,
-                                                              const RestoreProcess& process,
-                                                              RestoreMode mode);
+// What all processes of a restore must agree on.
+struct BulkPlan {
+  std::string run_name;                 // Differs from that of any earlier restore.
+  std::vector<std::string> edge_types;  // The choice of the process that started first.
+};
+
+// Records the start of `process`, or checks that record.
+absl::StatusOr<BulkPlan> record_restore_start(ClientPool& pool, const RestoreProcess& process,
+                                              RestoreMode mode);
+
+// Returns FailedPrecondition if the type has an edge.
+absl::Status check_type_is_empty(ClientPool& pool, const ScanRequest& request);
 
 // Returns whether all processes have finished, which deletes the record.
 bool record_restore_end(client::Client& client, const RestoreProcess& process);

@@ -187,7 +187,11 @@ class BulkLoader {
       std::string packed_edges;
       for (uint64_t rank = interval; rank <= edges.sample.size() * edges.sample_interval;
            rank += interval) {
-        packed_edges += view_bytes(edges.sample[(rank - 1) / edges.sample_interval]);
+        TimedEdge edge = edges.sample[(rank - 1) / edges.sample_interval];
+        if (options_.has_clustered_sources) {
+          edge.source = mix_bits(edge.source) + (rank / interval % options_.partition.count);
+        }
+        packed_edges += view_bytes(edge);
       }
       const uint64_t weight = interval * options_.partition.count;
       command.insert(command.end(),

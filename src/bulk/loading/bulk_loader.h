@@ -38,6 +38,8 @@ struct BulkOptions {
   BulkInput input = BulkInput::Shared;
   RepeatedEdges repeated_edges = RepeatedEdges::Merge;
   BulkResources resources;
+  // The input has only the sources of `partition`, so its sample does not show those of the others.
+  bool has_clustered_sources = false;
 };
 
 struct BulkSummary {

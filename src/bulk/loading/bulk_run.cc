@@ -23,6 +23,7 @@ RunStatus decode_status(const client::Reply& reply) {
                         fmt::format("unknown state '{}' of a bulk load", state_name));
   }
   return {.state = static_cast<RunState>(state_index),
+          .run_name = reply.get_element(1).get_string(),
           .token = reply.get_element(2).get_unsigned(),
           .is_planned = reply.get_element(5).get_integer() != 0,
           .edge_count = reply.get_element(6).get_unsigned(),

@@ -24,6 +24,7 @@ enum class RunState : uint8_t {
 
 struct RunStatus {
   RunState state = RunState::None;
+  std::string run_name;
   uint64_t token = 0;  // Tells a run from an earlier one of the same name.
   bool is_planned = false;
   uint64_t edge_count = 0;  // Once it is complete.
