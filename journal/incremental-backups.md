@@ -13,6 +13,9 @@ It takes cursors, scans, reads `latest_time`, and stores the stream until its re
 - A shard assigns a version when a write begins, before any link is visible. So the scan shows no change above `latest_time`.
 - An edge that the scan missed or read twice changed during it, and so has a stored change.
 
+The first point was false for a write that began before `CHANGES.RETAIN` and was still undecided: it has no record, and the scan can pass its list before it commits.
+Writing this argument down found that. A shard now ships nothing while it has such a write, so neither `CHANGES.RETAIN` nor a cursor precedes its outcome.
+
 The last pages hold changes after the end time. The cursors have passed them, so they stay in that backup's files, and a restore filters by time over the whole chain.
 The first draft ended at `latest_time` itself. On an idle cluster that is 0.3 s behind the clock, so noting the time, taking an increment and
 restoring to that time would be refused. The end is now the tool's clock, limited to between `latest_time` and 2 s more.

@@ -45,12 +45,13 @@ void ChangeShipper::run_cycle() {
 void ChangeShipper::ship_queues() {
   const Outbox& outbox = changes_.get_outbox();
   queues_.resize(outbox.queues.size());
-  const uint64_t resolved_time_ms = changes_.compute_resolved_time_ms();
+  const std::optional<uint64_t> resolved_time_ms = changes_.compute_resolved_time_ms();
+  if (!resolved_time_ms) return;
   const MonotonicTime now = context_.reactor.get_time();
   for (size_t index = 0; index < queues_.size(); ++index) {
     if (queues_[index].phase == Phase::Idle &&
         (!outbox.queues[index].entries.empty() || now >= queues_[index].next_idle_shipment_time)) {
-      ship_queue(index, resolved_time_ms);
+      ship_queue(index, *resolved_time_ms);
     }
   }
   can_expedite_ = outbox.count_bytes() == 0;

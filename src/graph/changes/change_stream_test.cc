@@ -115,6 +115,23 @@ TEST_F(ChangeStreamTest, UndecidedWriteHoldsTheResolvedTimeAndItsAbortIsNotRecor
   EXPECT_GT(cursor_.resolved_time_ms, get_wall_time_ms() - 500);
 }
 
+TEST_F(ChangeStreamTest, NoCursorPrecedesTheOutcomeOfAnUnrecordedWrite) {
+  configure_shards({.generation = 2});
+  request_filter = [&](const auto& request) {
+    if (is_step(request, WriteStep::Commit)) deliver_later(request, 3s);
+    return !is_step(request, WriteStep::Commit);
+  };
+  PendingResult<bool> result;
+  draw_service().add_edge(edge_, 5, "a", get_deadline(), store_result(result));
+  sleep_for(100ms);
+  request_filter = [](const auto& request) { return !is_step(request, WriteStep::Commit); };
+  configure_shards({3, 3, 3600, 0, stream_options.change_segment_bytes});
+  simulation.schedule_after(2500ms, [&] { request_filter = nullptr; });
+  cursor_ = create_cursor();
+  EXPECT_EQ(result, absl::StatusOr<bool>(true));
+  EXPECT_THAT(*read_changes(), IsEmpty());
+}
+
 TEST_F(ChangeStreamTest, PreviousPropertiesIncludeUnappliedUpdates) {
   ASSERT_TRUE(*add_edge(edge_, 5, "a"));
   ASSERT_EQ(read_changes()->size(), 1);

@@ -144,11 +144,15 @@ absl::Status ShardChanges::admit_write(bool is_removal) const {
                   shard_.get_descriptor().id, outbox_bytes_));
 }
 
-uint64_t ShardChanges::compute_resolved_time_ms() const {
+std::optional<uint64_t> ShardChanges::compute_resolved_time_ms() const {
   uint64_t min_version = source_.last_version;
   if (intents_ != nullptr && !intents_->empty()) {
     for (const Intent* intent : intents_->list_intents()) {
-      if (intent->change_version != 0) min_version = std::min(min_version, intent->change_version);
+      if (intent->change_version != 0) {
+        min_version = std::min(min_version, intent->change_version);
+      } else if (intent->records.index_entry && !intent->is_repair) {
+        return std::nullopt;
+      }
     }
   }
   return std::max<uint64_t>(get_commit_time_ms(min_version), 1) - 1;

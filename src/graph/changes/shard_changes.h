@@ -81,8 +81,10 @@ class ShardChanges final : public kv::ChangeRecorder {
   // Until then, the partitions can lack rows.
   bool is_loss_unapplied() const { return is_loss_unapplied_; }
   const std::vector<ChangePartition>& get_partitions() const { return partitions_; }
-  // Every change that is not in the outbox yet will have a greater commit time.
-  uint64_t compute_resolved_time_ms() const;
+  // Every change that is not in the outbox yet will have a greater commit time. Returns nullopt
+  // while a write that began before the recording is undecided. No cursor can start until then, so
+  // a scan that follows a cursor sees every change that the cursor omits.
+  std::optional<uint64_t> compute_resolved_time_ms() const;
   // Proposes `retention` if it supersedes that of the shard.
   void offer_retention(const ChangeRetention& retention);
 
