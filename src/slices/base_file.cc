@@ -79,6 +79,12 @@ void BaseWriter::add_page(std::string_view bytes, PageEntry entry) {
   }
 }
 
+absl::AnyInvocable<absl::Status()> BaseWriter::create_write_job() {
+  ByteBuffer pages = std::exchange(buffer_, {});
+  buffer_.reserve(pages.size() + block_size_bytes);
+  return [this, pages = std::move(pages)] { return file_.append_bytes(pages.view()); };
+}
+
 absl::Status BaseWriter::write_buffered_pages() {
   RETURN_IF_ERROR(file_.append_bytes(buffer_.view()));
   buffer_.clear();
@@ -135,18 +141,27 @@ size_t SliceBuilder::get_buffered_bytes() const {
   return size_bytes;
 }
 
-absl::Status SliceBuilder::write_buffered_pages() {
+absl::AnyInvocable<absl::Status()> SliceBuilder::create_write_job() {
+  if (writers_.empty()) return [] { return absl::OkStatus(); };
+  std::vector<std::pair<BaseWriter, SliceImage*>> full_writers;
   for (; writers_.size() > 1; writers_.pop_front()) {
-    RETURN_IF_ERROR(writers_.front().finish(slices_[slices_.size() - writers_.size()]));
+    full_writers.emplace_back(std::move(writers_.front()),
+                              &slices_[slices_.size() - writers_.size()]);
   }
-  return writers_.empty() ? absl::OkStatus() : writers_.front().write_buffered_pages();
+  return [full_writers = std::move(full_writers),
+          write_pages = writers_.front().create_write_job()]() mutable {
+    for (auto& [writer, slice] : full_writers) RETURN_IF_ERROR(writer.finish(*slice));
+    return write_pages();
+  };
 }
+
+absl::Status SliceBuilder::write_buffered_pages() { return create_write_job()(); }
 
 absl::StatusOr<std::vector<SliceImage>> SliceBuilder::finish() {
   RETURN_IF_ERROR(write_buffered_pages());
   if (!writers_.empty()) RETURN_IF_ERROR(writers_.front().finish(slices_.back()));
   writers_.clear();
-  return std::move(slices_);
+  return std::vector(std::move_iterator(slices_.begin()), std::move_iterator(slices_.end()));
 }
 
 ShardBuilder::ShardBuilder(SliceDirectory& directory, const KeyRange& range,

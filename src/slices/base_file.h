@@ -62,6 +62,9 @@ class BaseWriter {
   size_t get_fence_bytes() const { return table_.get_fence_bytes(); }
   size_t get_buffered_bytes() const { return buffer_.size(); }
 
+  // Empties the buffer. Pages may be added while the returned job writes its content.
+  absl::AnyInvocable<absl::Status()> create_write_job();
+
   // Both block. finish() syncs the file, and sets the fields of `slice` that describe its base.
   absl::Status write_buffered_pages();
   absl::Status finish(SliceImage& slice);
@@ -109,6 +112,10 @@ class SliceBuilder final : public RowSink {
   void finish_rows() { page_builder_.finish_page(); }
 
   size_t get_buffered_bytes() const;
+  // Does write_buffered_pages() in a job, during which rows may be added. The job must end before
+  // the next one is created, before a blocking call, and before this object is destroyed.
+  absl::AnyInvocable<absl::Status()> create_write_job();
+
   // Both block. The files of the result are synced.
   absl::Status write_buffered_pages();
   absl::StatusOr<std::vector<SliceImage>> finish();
@@ -121,7 +128,8 @@ class SliceBuilder final : public RowSink {
   const SliceLimits limits_;
   Callback<const NewPage&> on_page_;
   PageBuilder page_builder_;
-  std::vector<SliceImage> slices_;
+  // A running job refers to elements of these two.
+  std::deque<SliceImage> slices_;
   std::deque<BaseWriter> writers_;  // Of the last slices, which are unfinished.
   std::string last_key_;
   size_t run_page_count_ = 0;  // Consecutive pages that only continue the previous page's prefix.

@@ -27,10 +27,12 @@ constexpr size_t max_resaves_per_urgent_rewrite = 8;
 // Adjacent slices are combined while they fill less than this part of one.
 constexpr double max_combined_fill_ratio = 0.5;
 
-// Returns what a rewrite gains for each byte that it copies.
-double get_gain_ratio(const Slice& slice, uint64_t gained_bytes) {
-  return static_cast<double>(gained_bytes) /
-         (static_cast<double>(slice.image.base_bytes) + rewrite_overhead_bytes);
+// Each choice visits every slice, so choosing one tiny slice at a time would take quadratic time.
+constexpr size_t shards_per_chosen_slice = 32;
+
+bool is_tiny(const Slice& slice) {
+  return static_cast<double>(slice.image.base_bytes + slice.image.delta_bytes) <
+         2 * rewrite_overhead_bytes;
 }
 
 }  // namespace
@@ -154,10 +156,10 @@ Task<bool> Maintenance::run_next_job() {
     std::ignore = co_await scrub_slice(std::move(slice));
     co_return true;
   }
-  std::shared_ptr<Slice> rewritten_slice = choose_due_rewrite();
+  SliceList rewritten_slices = choose_due_rewrites();
   // A resave is cheap, and bounds the manifest and the delta files, so it precedes rewrites, and
   // alternates with urgent ones. Its deltas are in memory until they are saved again.
-  if ((!rewritten_slice || core_.get_backlog() < 0.5 ||
+  if ((rewritten_slices.empty() || core_.get_backlog() < 0.5 ||
        resave_count_since_rewrite_ < max_resaves_per_urgent_rewrite) &&
       core_.usage.unsaved_bytes < core_.limits.get_unsaved_limit_bytes()) {
     auto slice = find_best_slice([&](const Slice& candidate) {
@@ -172,19 +174,14 @@ Task<bool> Maintenance::run_next_job() {
       co_return true;
     }
   }
-  if (!rewritten_slice && !is_waiting_for_space()) rewritten_slice = choose_optional_rewrite();
-  if (rewritten_slice) {
+  if (rewritten_slices.empty() && !is_waiting_for_space()) {
+    if (auto slice = choose_optional_rewrite()) rewritten_slices = {std::move(slice)};
+  }
+  if (!rewritten_slices.empty()) {
     resave_count_since_rewrite_ = 0;
-    const bool is_shrinking = would_shrink(rewritten_slice->image);
-    const absl::Status status =
-        co_await rewrite_slices(core_, add_small_neighbors(rewritten_slice));
-    // DataLoss without a damaged shard concerns the output, so the device has lost a write.
-    if (!status.ok() && !rewritten_slice->is_retired() && !rewritten_slice->shard->is_damaged()) {
-      if (core_.reactor.get_time() > retry_time_ + quiet_duration) {
-        log_warning("rewrites pause: {}", status.ToString());
-      }
-      retry_time_ = core_.reactor.get_time() + sweep_interval;
-      if (is_shrinking) shrinking_retry_time_ = retry_time_;
+    for (std::shared_ptr<Slice>& slice : rewritten_slices) {
+      if (slice->is_retired() || slice->shard->is_damaged()) continue;
+      if (!co_await run_rewrite(std::move(slice))) break;
     }
     co_return true;
   }
@@ -192,6 +189,19 @@ Task<bool> Maintenance::run_next_job() {
   if (!slice) co_return false;
   std::ignore = co_await scrub_slice(std::move(slice));
   co_return true;
+}
+
+Task<bool> Maintenance::run_rewrite(std::shared_ptr<Slice> slice) {
+  const bool is_shrinking = would_shrink(slice->image);
+  const absl::Status status = co_await rewrite_slices(core_, add_small_neighbors(slice));
+  // DataLoss without a damaged shard concerns the output, so the device has lost a write.
+  if (status.ok() || slice->is_retired() || slice->shard->is_damaged()) co_return status.ok();
+  if (core_.reactor.get_time() > retry_time_ + quiet_duration) {
+    log_warning("rewrites pause: {}", status.ToString());
+  }
+  retry_time_ = core_.reactor.get_time() + sweep_interval;
+  if (is_shrinking) shrinking_retry_time_ = retry_time_;
+  co_return false;
 }
 
 std::shared_ptr<Slice> Maintenance::find_best_slice(
@@ -208,34 +218,57 @@ std::shared_ptr<Slice> Maintenance::find_best_slice(
   return best_slice;
 }
 
-std::shared_ptr<Slice> Maintenance::choose_due_rewrite() const {
+SliceList Maintenance::choose_due_rewrites() const {
+  const auto best_slice = find_best_slice(std::bind_front(&Maintenance::get_rewrite_score, this));
+  if (!best_slice) return {};
+  const size_t max_count = core_.shards.size() / shards_per_chosen_slice;
+  if (max_count <= 1 || !is_tiny(*best_slice)) return {best_slice};
+  std::vector<std::pair<double, std::shared_ptr<Slice>>> candidates;
+  core_.visit_slices([&](const std::shared_ptr<Slice>& slice) {
+    const double score =
+        is_tiny(*slice) && !slice->shard->is_damaged() ? get_rewrite_score(*slice) : 0;
+    if (score > 0) candidates.emplace_back(score, slice);
+  });
+  std::ranges::sort(candidates, std::greater(), [](const auto& entry) { return entry.first; });
+  SliceList slices;
+  for (auto& [score, slice] : candidates) {
+    if (slices.size() < max_count) slices.push_back(std::move(slice));
+  }
+  return slices;
+}
+
+// Returns what a rewrite gains for each byte that it copies, or zero if it is not due.
+double Maintenance::get_rewrite_score(const Slice& slice) const {
   const bool exceeds_budget = core_.usage.delta_bytes > core_.get_delta_budget_bytes();
   const bool exceeds_memory =
       core_.usage.indexed_delta_bytes > core_.limits.get_index_limit_bytes();
   const MonotonicTime now = core_.reactor.get_time();
-  return find_best_slice([&](const Slice& slice) {
-    const SliceImage& image = slice.image;
-    if (now < retry_time_ && (now < shrinking_retry_time_ || !would_shrink(image))) return 0.0;
-    const uint64_t deleted_bytes = estimate_deleted_bytes(image);
-    uint64_t gained_bytes = 0;
-    if (exceeds_budget && !exceeds_memory) gained_bytes = image.delta_bytes;
-    if (exceeds_memory && slice.open) gained_bytes = slice.open->index.get_delta_memory_bytes();
-    // A deletion is a small delta, however large its row.
-    if (deleted_bytes > image.base_bytes / 4 + block_size_bytes &&
-        (now >= slice.deletion_rewrite_time || is_waiting_for_space())) {
-      gained_bytes = std::max(gained_bytes, deleted_bytes);
-    }
-    if (now >= slice.large_row_rewrite_time) {
-      gained_bytes = std::max(gained_bytes, estimate_replaced_large_bytes(image));
-    }
-    if (slice.is_rewrite_requested || image.delta_bytes > core_.limits.max_slice_delta_bytes ||
-        (image.delta_bytes > 0 &&
-         slice.skipped_work >
-             min_skipped_work + count_blocks(image.base_bytes) * max_skipped_work_per_block)) {
-      gained_bytes = image.base_bytes + image.delta_bytes;
-    }
-    return get_gain_ratio(slice, gained_bytes);
-  });
+  const SliceImage& image = slice.image;
+  if (now < retry_time_ && (now < shrinking_retry_time_ || !would_shrink(image))) return 0.0;
+  const uint64_t deleted_bytes = estimate_deleted_bytes(image);
+  uint64_t gained_bytes = 0;
+  if (exceeds_budget && !exceeds_memory) gained_bytes = image.delta_bytes;
+  // Unless memory limits the budget, it grants large rows more deltas.
+  if (core_.get_delta_budget_bytes() < core_.limits.memory_bytes / 2) {
+    gained_bytes = static_cast<uint64_t>(static_cast<double>(gained_bytes) / get_row_weight(image));
+  }
+  if (exceeds_memory && slice.open) gained_bytes = slice.open->index.get_delta_memory_bytes();
+  // A deletion is a small delta, however large its row.
+  if (deleted_bytes > image.base_bytes / 4 + block_size_bytes &&
+      (now >= slice.deletion_rewrite_time || is_waiting_for_space())) {
+    gained_bytes = std::max(gained_bytes, deleted_bytes);
+  }
+  if (now >= slice.large_row_rewrite_time) {
+    gained_bytes = std::max(gained_bytes, estimate_replaced_large_bytes(image));
+  }
+  if (slice.is_rewrite_requested || image.delta_bytes > core_.limits.get_delta_limit_bytes(image) ||
+      (image.delta_bytes > 0 &&
+       slice.skipped_work >
+           min_skipped_work + count_blocks(image.base_bytes) * max_skipped_work_per_block)) {
+    gained_bytes = image.base_bytes + image.delta_bytes;
+  }
+  return static_cast<double>(gained_bytes) /
+         (static_cast<double>(image.base_bytes) + rewrite_overhead_bytes);
 }
 
 // A clipped slice keeps its parent's whole file, and small slices add up after merges and

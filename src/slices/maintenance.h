@@ -29,7 +29,11 @@ class Maintenance {
 
   // Returns the undamaged slice with the highest positive score, or null.
   std::shared_ptr<Slice> find_best_slice(absl::FunctionRef<double(const Slice&)> get_score) const;
-  std::shared_ptr<Slice> choose_due_rewrite() const;
+  // Returns the most urgent one. If that is tiny, further tiny ones follow it.
+  SliceList choose_due_rewrites() const;
+  double get_rewrite_score(const Slice& slice) const;
+  // Returns false if rewrites must pause.
+  Task<bool> run_rewrite(std::shared_ptr<Slice> slice);
   std::shared_ptr<Slice> choose_optional_rewrite() const;
   double get_fill_ratio(const Slice& slice) const;
   SliceList add_small_neighbors(const std::shared_ptr<Slice>& slice) const;

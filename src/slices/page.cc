@@ -2,13 +2,19 @@
 
 #include <algorithm>
 
+#include <numeric>
+
 #include "slices/binary_search.h"
+#include "slices/delta.h"
 
 namespace hivegraph::slices {
 namespace {
 
 constexpr uint32_t max_emitted_batch_count = 256;
 constexpr uint32_t max_prefetched_row_count = 48;
+// These leave an eighth of a general page to search.
+constexpr size_t unprefetched_step_count = 3;
+constexpr size_t max_prefetched_search_bytes = kibibyte;
 
 constexpr auto masks_by_width = [] {
   std::array<PackedPrefix, packed_prefix_size_bytes + 1> masks{};
@@ -17,6 +23,15 @@ constexpr auto masks_by_width = [] {
   }
   return masks;
 }();
+
+// The suffixes of a page often have under 8 bytes, for which a loop is faster than memcmp().
+bool is_suffix_less(std::string_view left, std::string_view right) {
+  if (left.size() >= sizeof(uint64_t)) return is_key_less(left, right);
+  const auto [left_end, right_end] = std::ranges::mismatch(left, right);
+  return right_end != right.end() &&
+         (left_end == left.end() ||
+          static_cast<uint8_t>(*left_end) < static_cast<uint8_t>(*right_end));
+}
 
 __uint128_t to_integer(const PackedSuffix& suffix) {
   return __uint128_t{suffix.high} << 64 | suffix.low;
@@ -47,7 +62,7 @@ PageView::PageView(const char* data) : data_(data) {
 
 RowPosition PageView::find_row(std::string_view key, RowPosition start) const {
   if (start.index == row_count_) return get_end();
-  return is_packed_ ? find_packed_row(key, start) : find_general_row(key);
+  return is_packed_ ? find_packed_row(key, start) : find_general_row(key, start);
 }
 
 std::string_view PageView::get_value(uint32_t index) const {
@@ -168,14 +183,36 @@ inline std::string_view PageView::get_key_suffix(uint32_t index) const {
   return {data_ + offsets.key_suffix_offset, data_ + offsets.value_offset};
 }
 
-RowPosition PageView::find_general_row(std::string_view key) const {
+RowPosition PageView::find_general_row(std::string_view key, RowPosition start) const {
+  // Each step would miss the processor's cache twice, at the offsets and at the key.
   const std::string_view prefix = get_shared_prefix();
+  if (start.index == 0) prefetch_range(data_, prefix.data() + prefix.size());
   if (const int order = key.substr(0, prefix.size()).compare(prefix); order != 0) {
     return {order < 0 ? 0 : row_count_};
   }
   key.remove_prefix(prefix.size());
-  const uint32_t row = find_partition_index(
-      0, row_count_, [&](uint32_t index) { return get_key_suffix(index) < key; });
+  uint32_t row = start.index;
+  uint32_t end_row = row_count_;
+  const auto is_before = [&](uint32_t index) { return is_suffix_less(get_key_suffix(index), key); };
+  const auto narrow_range = [&](uint32_t index) {
+    if (index < row || index >= end_row) return;
+    if (is_before(index)) {
+      row = index + 1;
+    } else {
+      end_row = index;
+    }
+  };
+  // The end of a range of one key follows its start.
+  if (start.index > 0) narrow_range(start.index + 1);
+  for (size_t step = 0; step < unprefetched_step_count; ++step)
+    narrow_range(std::midpoint(row, end_row));
+  if (end_row - row > 1) {
+    const char* const first_key = get_key_suffix(row).data();
+    const char* const last_key = get_key_suffix(end_row - 1).data();
+    if (std::cmp_less(last_key - first_key, max_prefetched_search_bytes))
+      prefetch_range(first_key, last_key + 1);
+  }
+  row = find_partition_index(row, end_row, is_before);
   return {row, 0, row < row_count_ && get_key_suffix(row) == key};
 }
 

@@ -108,7 +108,7 @@ class PageView {
   GeneralRowOffsets load_offsets(uint32_t index) const;
   std::string_view get_shared_prefix() const;
   std::string_view get_key_suffix(uint32_t index) const;
-  RowPosition find_general_row(std::string_view key) const;
+  RowPosition find_general_row(std::string_view key, RowPosition start) const;
   bool emit_general_rows(uint32_t first_index, uint32_t end_index, KeyOrder order,
                          RowSink& sink) const;
 

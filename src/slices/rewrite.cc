@@ -90,6 +90,9 @@ class Rewrite {
     return run_job(core_.directory.get_background_executor(), core_.reactor, std::move(job));
   }
   Task<absl::Status> write_outputs();
+  Task<absl::Status> copy_rows(SliceBuilder& builder, OverlappedJob& write_job);
+  // `progress` is the finished share of the rewrite.
+  void grant_write_credit(double progress);
   Task<absl::Status> open_outputs();
   void publish_outputs();
 
@@ -98,6 +101,9 @@ class Rewrite {
   std::vector<SliceImage> images_;  // Of the inputs.
   CacheTransfer cache_transfer_;
   uint64_t expected_bytes_ = 0;  // Of the outputs.
+  uint64_t input_base_bytes_ = 0;
+  uint64_t input_delta_bytes_ = 0;
+  uint64_t credited_delta_bytes_ = 0;
   SliceList outputs_;
   std::optional<size_t> unreadable_input_index_;
 };
@@ -110,6 +116,8 @@ Task<absl::Status> Rewrite::run_rewrite() {
     slice->add_tail(tail);
     frees_space |= would_shrink(image);
     expected_bytes_ += estimate_output_bytes(image);
+    input_base_bytes_ += image.base_bytes;
+    input_delta_bytes_ += image.delta_bytes;
   }
   // A rewrite that frees space must also be possible when little is left.
   CO_ASSIGN_OR_RETURN(const auto reservation, co_await run_io([&] {
@@ -146,20 +154,15 @@ Task<absl::Status> Rewrite::write_outputs() {
       (output_count == 1 ? limits.max_base_bytes : expected_bytes_ / output_count) / 8 * 9;
   SliceBuilder builder(core_.directory, family, range, limits,
                        [this](const auto& page) { cache_transfer_.add_output_page(page); });
-  SliceScanner scanner(core_, images_, range, WorkClass::Rewrite,
-                       [this](size_t slice_index, uint32_t page) {
-                         cache_transfer_.begin_input_page(*inputs_[slice_index], page);
-                       });
-  while (!scanner.is_done()) {
-    if (!is_current()) co_return absl::OkStatus();
-    if (const absl::Status status = co_await scanner.scan_step(builder); !status.ok()) {
-      unreadable_input_index_ = scanner.get_slice_index();
-      co_return status;
-    }
-    if (builder.get_buffered_bytes() >= core_.limits.batch_bytes) {
-      CO_RETURN_IF_ERROR(co_await run_io([&] { return builder.write_buffered_pages(); }));
-    }
+  OverlappedJob write_job(core_.directory.get_background_executor(), core_.reactor);
+  const absl::Status status = co_await copy_rows(builder, write_job);
+  // A failed write outranks damage of the input, because it must stop the node.
+  if (const absl::Status write_status = co_await write_job.wait_for_job(); !write_status.ok()) {
+    unreadable_input_index_.reset();
+    co_return write_status;
   }
+  if (!status.ok() || !is_current()) co_return status;
+  grant_write_credit(1);
   builder.finish_rows();
   CO_ASSIGN_OR_RETURN(std::vector<SliceImage> outputs,
                       co_await run_io([&] { return builder.finish(); }));
@@ -169,6 +172,36 @@ Task<absl::Status> Rewrite::write_outputs() {
     outputs_.push_back(std::make_shared<Slice>(std::move(image), family));
   }
   co_return absl::OkStatus();
+}
+
+// Each wait for the disk also costs an iteration of a busy reactor, so the read of the next batch
+// and the write of the previous one overlap the merge.
+Task<absl::Status> Rewrite::copy_rows(SliceBuilder& builder, OverlappedJob& write_job) {
+  SliceScanner scanner(core_, images_, {images_.front().range.start, images_.back().range.end},
+                       WorkClass::Rewrite, [this](size_t slice_index, uint32_t page) {
+                         cache_transfer_.begin_input_page(*inputs_[slice_index], page);
+                       });
+  double written_progress = 0;  // Once `write_job` has ended.
+  while (!scanner.is_done() && is_current()) {
+    if (const absl::Status status = co_await scanner.scan_step(builder); !status.ok()) {
+      unreadable_input_index_ = scanner.get_slice_index();
+      co_return status;
+    }
+    if (builder.get_buffered_bytes() < core_.limits.batch_bytes) continue;
+    CO_RETURN_IF_ERROR(co_await write_job.wait_for_job());
+    grant_write_credit(written_progress);
+    write_job.start_job(builder.create_write_job());
+    written_progress =
+        compute_ratio(scanner.get_scanned_bytes(), input_base_bytes_ + input_delta_bytes_);
+  }
+  co_return absl::OkStatus();
+}
+
+void Rewrite::grant_write_credit(double progress) {
+  const auto size_bytes =
+      static_cast<uint64_t>(std::min(progress, 1.0) * static_cast<double>(input_delta_bytes_));
+  core_.record_folded_bytes(size_bytes - credited_delta_bytes_);
+  credited_delta_bytes_ = size_bytes;
 }
 
 Task<absl::Status> Rewrite::open_outputs() {
@@ -186,12 +219,10 @@ Task<absl::Status> Rewrite::open_outputs() {
 void Rewrite::publish_outputs() {
   PrefetchStage prefetch_stage = PrefetchStage::Done;
   uint64_t last_read_number = 0;
-  uint64_t input_bytes = 0;
   bool expected_large_rows = false;
   MonotonicTime large_row_time = MonotonicTime::min();
   Duration large_row_delay{};
   for (const auto& input : inputs_) {
-    input_bytes += input->image.base_bytes;
     expected_large_rows |= estimate_replaced_large_bytes(input->image) > 0;
     large_row_time = std::max(large_row_time, input->large_row_rewrite_time);
     large_row_delay = std::max(large_row_delay, input->large_row_rewrite_delay);
@@ -205,7 +236,7 @@ void Rewrite::publish_outputs() {
   const bool has_shrunk_as_expected =
       output_bytes <= expected_bytes_ + expected_bytes_ / 8 + block_size_bytes;
   if (expected_large_rows && now >= large_row_time) {
-    const bool has_shrunk = output_bytes < input_bytes / 8 * 7;
+    const bool has_shrunk = output_bytes < input_base_bytes_ / 8 * 7;
     large_row_delay = has_shrunk ? 0s
                                  : std::min(std::max(2 * large_row_delay, deletion_rewrite_delay),
                                             core_.options.scrub_interval);

@@ -107,6 +107,12 @@ class SuffixWriter final : public RowSink {
   ByteBuffer& output_;
 };
 
+// Ends the scan at its first row.
+struct RowDetector final : RowSink {
+  bool add_row(std::string_view /*key*/, std::string_view /*value*/) override { return false; }
+  size_t get_remaining_row_count() const override { return 1; }
+};
+
 // Samples the keys of a page that have the given ranks, in one pass.
 class KeyPicker final : public RowSink {
  public:
@@ -286,6 +292,28 @@ std::optional<std::string_view> ShardRows::find_row(std::string_view key) {
   const PageView source = open.index.get_source_page(page, *base_page, key);
   const RowPosition position = source.find_row(key);
   return position.is_equal ? source.get_value(position.index) : std::string_view();
+}
+
+std::optional<storage::PrefixState> ShardRows::load_prefix(std::string_view prefix,
+                                                           size_t max_bytes) {
+  std::string end_key(prefix);
+  ++end_key.back();
+  const ScanEnd end = visit_spans(
+      RowFamily::General, {prefix, end_key}, KeyOrder::Ascending, [&](const PageSpan& span) {
+        const PageTable& table = span.open.table;
+        if (table.get_offset(span.last_page + 1) - table.get_offset(span.first_page) > max_bytes) {
+          return ScanEnd::EndedBySink;
+        }
+        for (uint32_t page = span.first_page; page <= span.last_page; ++page) {
+          if (!is_page_missing(span.open, page)) continue;
+          request_scan_pages(span, page, KeyOrder::Ascending, /*row_count=*/SIZE_MAX);
+          return ScanEnd::Missed;
+        }
+        RowDetector detector;
+        return scan_span(span, KeyOrder::Ascending, detector);
+      });
+  if (end == ScanEnd::Missed) return std::nullopt;
+  return end == ScanEnd::EndOfRange ? storage::PrefixState::Empty : storage::PrefixState::Unknown;
 }
 
 std::optional<size_t> ShardRows::read_rows(const storage::PackedRange& range, KeyOrder order,

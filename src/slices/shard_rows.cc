@@ -94,9 +94,7 @@ void ShardRows::apply_batch(const storage::MutationBatch& batch) {
     slices[find_slice(slices, delta.key)]->append_delta(delta);
     added_bytes += delta.get_encoded_size();
   });
-  core_.usage.delta_bytes += added_bytes;
-  core_.usage.unsaved_bytes += added_bytes;
-  core_.record_growth(added_bytes);
+  core_.record_applied_bytes(added_bytes);
 }
 
 void ShardRows::wait_for_load(Callback<> on_loaded) {

@@ -83,6 +83,8 @@ class ShardRows final : public storage::RowReader {
   std::optional<uint64_t> estimate_row_count(const storage::PackedRange& range) override;
   std::optional<std::vector<storage::RowSample>> sample_rows(const storage::PackedRange& range,
                                                              size_t max_count) override;
+  std::optional<storage::PrefixState> load_prefix(std::string_view prefix,
+                                                  size_t max_bytes) override;
   void prefetch_rows(std::span<const std::string_view> keys) override;
 
   enum class ScanEnd : uint8_t { EndOfRange, EndedBySink, Missed };

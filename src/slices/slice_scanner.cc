@@ -39,8 +39,8 @@ absl::StatusOr<std::string> read_first_chunks(SliceDirectory& directory,
   std::string deltas;
   for (; !chunks.empty() && !chunks[0].unsaved_bytes && deltas.size() < batch_bytes;
        chunks = chunks.subspan(1)) {
-    ASSIGN_OR_RETURN(const std::string bytes, directory.read_extent(chunks[0].extent));
-    deltas += bytes;
+    ASSIGN_OR_RETURN(std::string bytes, directory.read_extent(chunks[0].extent));
+    deltas = deltas.empty() ? std::move(bytes) : std::move(deltas) + bytes;
   }
   return deltas;
 }
@@ -102,14 +102,23 @@ Task<absl::Status> SliceScanner::scan_step(RowSink& sink) {
   if (is_done()) co_return absl::OkStatus();
   if (!base_) CO_RETURN_IF_ERROR(co_await open_slice());
   if (page_ == window_end_page_) {
-    const uint32_t end_page = base_->find_batch_end(page_, end_page_, core_.limits.batch_bytes);
-    CO_RETURN_IF_ERROR(
-        co_await run_job(core_.directory.get_background_executor(), core_.reactor,
-                         [&] { return base_->read_pages(page_, end_page, window_); }));
-    window_end_page_ = end_page;
+    const bool reads_ahead = work_class_ == WorkClass::Rewrite;
+    if (!reads_ahead) std::swap(window_, *next_window_);  // One buffer suffices.
+    if (!read_job_.is_started()) start_read(page_);
+    CO_RETURN_IF_ERROR(co_await read_job_.wait_for_job());
+    std::swap(window_, *next_window_);
+    window_end_page_ = next_end_page_;
+    if (reads_ahead && window_end_page_ < end_page_) start_read(window_end_page_);
   }
   co_await core_.run_step(work_class_, [&] { scan_loaded_pages(sink); });
   co_return absl::OkStatus();
+}
+
+void SliceScanner::start_read(uint32_t first_page) {
+  next_end_page_ = base_->find_batch_end(first_page, end_page_, core_.limits.batch_bytes);
+  read_job_.start_job([base = base_, first_page, end_page = next_end_page_, window = next_window_] {
+    return base->read_pages(first_page, end_page, *window);
+  });
 }
 
 Task<absl::Status> SliceScanner::open_slice() {
@@ -141,11 +150,19 @@ void SliceScanner::prefetch_next_pages() const {
 void SliceScanner::scan_loaded_pages(RowSink& sink) {
   const KeyBounds bounds = get_bounds();
   const size_t step_bytes = get_step_bytes(core_);
-  for (size_t cost_bytes = 0; page_ < window_end_page_ && cost_bytes < step_bytes;) {
+  const SliceImage& image = slices_[slice_index_];
+  const size_t mean_delta_bytes =
+      image.delta_bytes / std::max<size_t>(image.put_count + image.deletion_count, 1);
+  // Writes can wait for each batch of a rewrite.
+  const uint64_t max_scanned_bytes =
+      scanned_bytes_ + std::max(min_step_bytes, core_.limits.batch_bytes);
+  for (size_t cost_bytes = 0;
+       page_ < window_end_page_ && cost_bytes < step_bytes && scanned_bytes_ < max_scanned_bytes;) {
     const std::string_view bytes = base_->find_page(window_, page_);
     if (leaf_ == 0) {
       if (on_page_) on_page_(slice_index_, page_);
       cost_bytes += bytes.size();
+      scanned_bytes_ += bytes.size();
     }
     if (leaf_ == 0) prefetch_next_pages();
     const auto result = index_->scan_leaf(page_, leaf_, bytes.empty() ? nullptr : bytes.data(),
@@ -154,7 +171,8 @@ void SliceScanner::scan_loaded_pages(RowSink& sink) {
       slice_index_ = slices_.size();
       return;
     }
-    cost_bytes += result.merged_delta_count * delta_cost_bytes;
+    cost_bytes += result.merged_delta_count * std::max(delta_cost_bytes, mean_delta_bytes);
+    scanned_bytes_ += result.merged_delta_count * mean_delta_bytes;
     if (++leaf_ == index_->get_leaf_count(page_)) {
       leaf_ = 0;
       index_->discard_deltas(page_++);

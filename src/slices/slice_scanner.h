@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "slices/overlapped_job.h"
 #include "slices/store_core.h"
 
 namespace hivegraph::slices {
@@ -22,18 +23,21 @@ Task<> drain_tail(StoreCore& core, ByteBuffer& tail, DeltaVisitor visit);
 // Passes the rows of adjacent slices that are in a range to a sink, in ascending order.
 class SliceScanner {
  public:
-  // `on_page` precedes the rows of each page.
+  // `on_page` precedes the rows of each page. A scan of WorkClass::Rewrite reads one batch ahead.
   SliceScanner(StoreCore& core, std::vector<SliceImage> slices, KeyRange range,
                WorkClass work_class, Callback<size_t, uint32_t> on_page = nullptr);
 
   bool is_done() const { return slice_index_ == slices_.size(); }
   // The slice that the next step reads, or that the last one failed to read.
   size_t get_slice_index() const { return slice_index_; }
+  // An estimate, of pages and deltas.
+  uint64_t get_scanned_bytes() const { return scanned_bytes_; }
   // Passes about 128 KiB of stored rows. The scan is done if `sink` ends it.
   Task<absl::Status> scan_step(RowSink& sink);
 
  private:
   Task<absl::Status> open_slice();
+  void start_read(uint32_t first_page);
   void prefetch_next_pages() const;
   void scan_loaded_pages(RowSink& sink);
   KeyBounds get_bounds() const;
@@ -52,6 +56,11 @@ class SliceScanner {
   uint32_t end_page_ = 0;
   FileWindow window_;
   uint32_t window_end_page_ = 0;
+  uint64_t scanned_bytes_ = 0;
+  // Reads the pages from `window_end_page_` to `next_end_page_`.
+  OverlappedJob read_job_{core_.directory.get_background_executor(), core_.reactor};
+  std::shared_ptr<FileWindow> next_window_ = std::make_shared<FileWindow>();
+  uint32_t next_end_page_ = 0;
 };
 
 }  // namespace hivegraph::slices

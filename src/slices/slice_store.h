@@ -110,6 +110,9 @@ class SliceStore {
   }
   // 0 while rewrites keep up, and 1 when they lag so far that the store is overloaded.
   double get_backlog() const { return core_.get_backlog(); }
+  // For an owner that prefers short waits: at a full backlog, this alternates with the steps of
+  // the rewrites, so that writes get their pace. Waiting only for it bounds the deltas too.
+  bool must_wait_for_rewrites() const { return core_.must_wait_for_rewrites(); }
   // Whether rewrites have paused for lack of disk space.
   bool is_waiting_for_space() const { return maintenance_.is_waiting_for_space(); }
   // Whether no rewrite, scrub or prefetch was due at the last check.

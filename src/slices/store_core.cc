@@ -11,8 +11,31 @@ constexpr size_t max_cache_extension_bytes = 256 * mebibyte;
 
 // Beyond those of the widest read, these stay open whatever they need.
 constexpr size_t spare_open_slice_count = 3;
+// A delta costs like this many bytes of small ones, and an eighth of its own bytes.
+constexpr uint64_t small_row_bytes = 64;
+constexpr uint64_t max_row_weight = 8;
+// The excess ratio at which writes stop. A slice at twice its limit can double during its rewrite.
+constexpr double stall_excess_ratio = 4;
 
 }  // namespace
+
+double get_row_weight(const SliceImage& image) {
+  const uint64_t cost_bytes =
+      (image.base_row_count * small_row_bytes) + (image.base_row_bytes / max_row_weight);
+  return std::max(compute_ratio(image.base_row_bytes, cost_bytes), 1.0);
+}
+
+uint64_t StoreLimits::get_weighted_base_bytes(const SliceImage& image) const {
+  const uint64_t overhead_bytes = image.delta_bytes > 0 ? max_slice_delta_bytes / 16 : 0;
+  return static_cast<uint64_t>(get_row_weight(image) * static_cast<double>(image.base_bytes)) +
+         overhead_bytes;
+}
+
+uint64_t StoreLimits::get_delta_limit_bytes(const SliceImage& image) const {
+  return std::clamp<uint64_t>(get_weighted_base_bytes(image) / max_row_weight,
+                              max_slice_delta_bytes,
+                              std::min(slice.max_base_bytes, memory_bytes / 32));
+}
 
 StoreCore::StoreCore(Reactor& reactor, SliceDirectory& directory, const SliceStoreOptions& options)
     : reactor(reactor),
@@ -48,11 +71,15 @@ void StoreCore::update_usage() {
   visit_slices([&](const std::shared_ptr<Slice>& slice) {
     const SliceImage& image = slice->image;
     usage.base_bytes += image.base_bytes;
+    usage.weighted_base_bytes += limits.get_weighted_base_bytes(image);
     usage.max_slice_fence_bytes = std::max(usage.max_slice_fence_bytes, image.fence_bytes);
     // No rewrite can fold the deltas of a damaged shard, so they must not hold up other shards.
     if (!slice->shard->is_damaged()) {
       usage.delta_bytes += image.delta_bytes;
       usage.max_slice_delta_bytes = std::max(usage.max_slice_delta_bytes, image.delta_bytes);
+      usage.max_slice_delta_ratio =
+          std::max(usage.max_slice_delta_ratio,
+                   compute_ratio(image.delta_bytes, limits.get_delta_limit_bytes(image)));
     }
     usage.unsaved_bytes += slice->get_unsaved_bytes();
     usage.descriptor_bytes += sizeof(Slice) + image.range.start.size() + image.range.end.size() +
@@ -64,6 +91,7 @@ void StoreCore::update_usage() {
   });
   // An update starts the rewrites, so it must come before the deltas can overload the store.
   max_growth_bytes_ = std::min<uint64_t>(limits.batch_bytes, get_delta_budget_bytes() / 2);
+  update_throttle();
   close_excess_slices();
   const size_t min_capacity_bytes =
       std::clamp(reserved_cache_bytes_, limits.memory_bytes / 8, limits.memory_bytes / 2);
@@ -115,10 +143,10 @@ void StoreCore::close_excess_slices() {
 }
 
 size_t StoreCore::get_uncached_bytes() const {
-  // A rewrite has its input's index and two page tables. It has three buffers, and a prefetch and a
+  // A rewrite has its input's index and two page tables. It has five buffers, and a prefetch and a
   // checkpoint have one each.
   const size_t work_bytes =
-      2 * (usage.max_slice_delta_bytes + usage.max_slice_fence_bytes) + 5 * limits.batch_bytes;
+      2 * (usage.max_slice_delta_bytes + usage.max_slice_fence_bytes) + 7 * limits.batch_bytes;
   return usage.unsaved_bytes + usage.descriptor_bytes + usage.get_open_cost_bytes() + work_bytes +
          limits.get_load_limit_bytes();
 }
@@ -129,18 +157,32 @@ size_t StoreCore::get_memory_bytes() const {
 
 uint64_t StoreCore::get_delta_budget_bytes() const {
   const auto share_bytes =
-      static_cast<uint64_t>(static_cast<double>(usage.base_bytes) * options.delta_ratio);
+      static_cast<uint64_t>(static_cast<double>(usage.weighted_base_bytes) * options.delta_ratio);
   // A follower's deltas need no memory, but it must be able to index them when it becomes leader.
   return std::min<uint64_t>(std::max<uint64_t>(share_bytes, options.min_delta_budget_bytes),
                             limits.memory_bytes / 2);
 }
 
-double StoreCore::get_backlog() const {
-  const double ratio =
-      std::max({compute_ratio(usage.delta_bytes, get_delta_budget_bytes()),
-                compute_ratio(usage.indexed_delta_bytes, limits.get_index_limit_bytes()),
-                compute_ratio(usage.max_slice_delta_bytes, limits.max_slice_delta_bytes)});
-  return std::clamp(ratio - 1, 0.0, 1.0);
+double StoreCore::get_excess_ratio() const {
+  // Twice the limit of the index would exceed that of the open slices, and close some.
+  return std::max(
+      {compute_ratio(usage.delta_bytes, get_delta_budget_bytes()) - 1,
+       2 * (compute_ratio(usage.indexed_delta_bytes, limits.get_index_limit_bytes()) - 1),
+       usage.max_slice_delta_ratio - 1});
+}
+
+void StoreCore::update_throttle() {
+  const double excess_ratio = get_excess_ratio();
+  is_throttled_ = excess_ratio >= 1;
+  is_stalled_ = excess_ratio >= stall_excess_ratio;
+  if (!is_throttled_) write_credit_bytes_ = 0;
+}
+
+void StoreCore::record_folded_bytes(uint64_t size_bytes) {
+  if (!is_throttled_) return;
+  const bool was_waiting = must_wait_for_rewrites();
+  write_credit_bytes_ += static_cast<int64_t>(size_bytes - (size_bytes / 8));
+  if (was_waiting && !must_wait_for_rewrites()) on_usage_updated();
 }
 
 void StoreCore::report_error(const absl::Status& status, const Slice* slice) {

@@ -15,6 +15,10 @@ inline double compute_ratio(uint64_t numerator, uint64_t denominator) {
   return static_cast<double>(numerator) / static_cast<double>(std::max<uint64_t>(denominator, 1));
 }
 
+// Deltas cost reads and the index by their count, but rewrites by their bytes. So a slice of large
+// rows may have more deltas for each byte of its base, by this factor from 1 to 8.
+double get_row_weight(const SliceImage& image);
+
 // The bounds that follow from the options and the current memory limit.
 struct StoreLimits {
   explicit StoreLimits(const SliceStoreOptions& options)
@@ -32,10 +36,16 @@ struct StoreLimits {
   size_t get_open_limit_bytes() const { return memory_bytes / 2; }
   size_t get_load_limit_bytes() const { return std::min(memory_bytes / 128, 2 * mebibyte); }
 
+  // The size by which the slice adds to the delta budget. With deltas, it includes the fixed cost
+  // of a rewrite, so that tiny slices are seldom rewritten.
+  uint64_t get_weighted_base_bytes(const SliceImage& image) const;
+  // A slice with more deltas is rewritten. It is at least `max_slice_delta_bytes`.
+  uint64_t get_delta_limit_bytes(const SliceImage& image) const;
+
   size_t memory_bytes;
   SliceLimits slice;
-  size_t max_slice_delta_bytes;
-  size_t batch_bytes;  // Of one background read or write.
+  size_t max_slice_delta_bytes;  // Of a slice of small rows.
+  size_t batch_bytes;            // Of one background read or write.
 };
 
 // The state that the parts of one SliceStore share: its shards, its cache and its memory budget.
@@ -70,7 +80,20 @@ class StoreCore {
   size_t get_memory_bytes() const;
   uint64_t get_delta_budget_bytes() const;
   // 0 while the deltas are within their budgets, and 1 once writes should wait for rewrites.
-  double get_backlog() const;
+  double get_backlog() const { return std::clamp(get_excess_ratio(), 0.0, 1.0); }
+
+  // At a full backlog, writes may add slightly fewer deltas than the running rewrite has folded
+  // meanwhile. They then follow its steps, instead of waiting for its end.
+  bool must_wait_for_rewrites() const {
+    return is_stalled_ || (is_throttled_ && write_credit_bytes_ <= 0);
+  }
+  void record_applied_bytes(size_t size_bytes) {
+    usage.delta_bytes += size_bytes;
+    usage.unsaved_bytes += size_bytes;
+    if (is_throttled_) write_credit_bytes_ -= static_cast<int64_t>(size_bytes);
+    record_growth(size_bytes);
+  }
+  void record_folded_bytes(uint64_t size_bytes);
 
   // Stops the node after a fatal error, or marks the shard of `slice` as damaged after DataLoss.
   void report_error(const absl::Status& status, const Slice* slice);
@@ -111,12 +134,17 @@ class StoreCore {
  private:
   void close_excess_slices();
   size_t get_uncached_bytes() const;
+  double get_excess_ratio() const;  // The backlog without its bounds.
+  void update_throttle();
 
   size_t reserved_cache_bytes_ = 0;
   size_t extended_cache_bytes_ = 0;
   size_t growth_bytes_ = 0;
   size_t max_growth_bytes_ = 0;
   bool is_update_scheduled_ = false;
+  bool is_throttled_ = false;
+  bool is_stalled_ = false;         // No credit counts. This bounds what abandoned rewrites grant.
+  int64_t write_credit_bytes_ = 0;  // Zero unless `is_throttled_`.
 };
 
 // Lets one coroutine sleep until there may be work for it.

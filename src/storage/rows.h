@@ -43,6 +43,9 @@ struct CountCursor {
   uint64_t row_count = 0;
 };
 
+// See RowReader::load_prefix().
+enum class PrefixState : uint8_t { Empty, Unknown };
+
 // Reads the rows of one shard, with every applied batch included. Not thread-safe.
 //
 // No call blocks. One that returns nullopt has started to load what it lacks, and the store tells
@@ -78,6 +81,14 @@ class RowReader {
   // Returns up to `max_count` ascending positions inside `range` that divide its rows about evenly.
   virtual std::optional<std::vector<RowSample>> sample_rows(const PackedRange& range,
                                                             size_t max_count) = 0;
+
+  // Precedes many calls of find_row() for keys with `prefix`, whose last byte is not 0xff. If the
+  // general rows with it lie in at most `max_bytes` of pages, it loads those at once, and returns
+  // Empty if there is no such row.
+  virtual std::optional<PrefixState> load_prefix(std::string_view /*prefix*/,
+                                                 size_t /*max_bytes*/) {
+    return PrefixState::Unknown;
+  }
 
   // A hint that overlaps the CPU cache misses of the following reads. Each of `keys` is the key of
   // a general row or the prefix of packed rows. It starts no load.

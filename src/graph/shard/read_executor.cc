@@ -10,6 +10,9 @@ namespace hivegraph::graph {
 namespace {
 
 constexpr size_t default_max_properties_bytes = 256 * kibibyte;
+// A page waits for all stored pages with properties of its list, if they are that few.
+constexpr size_t awaited_bytes_per_link = 8 * kibibyte;
+constexpr size_t max_awaited_properties_bytes = 32 * kibibyte;
 constexpr size_t prefetch_group_size = 16;
 
 // Stays in the CPU cache.
@@ -202,8 +205,15 @@ ReadResult ReadExecutor::read_property_page() {
   StoredPage page;
   if (!find_page(list, page)) return ReadResult::NeedsLoad;
   ByteBuffer properties;
-  if (state_.property_types.contains(request_.type) && !find_properties(page, properties)) {
-    return send_empty_reply();
+  if (state_.property_types.contains(request_.type) && !page.suffixes.empty()) {
+    const size_t link_count = page.suffixes.size() / link_size_bytes;
+    const std::optional<storage::PrefixState> state = rows_.load_prefix(
+        list.get_section().get_sibling(SectionKind::Index).get_start_key(),
+        std::min(max_awaited_properties_bytes, link_count * awaited_bytes_per_link));
+    if (!state) return ReadResult::NeedsLoad;
+    if (*state != storage::PrefixState::Empty && !find_properties(page, properties)) {
+      return send_empty_reply();
+    }
   }
   char* output =
       allocate_reply(page.next, sizeof(uint32_t) + page.suffixes.size() + properties.size());

@@ -67,7 +67,7 @@ void Checkpointer::update_apply_pause() {
                                      : store.has_excess_unsaved_deltas() && !is_waiting_for_space_;
   // Without disk space no rewrite can end the backlog. The node then refuses new data, and the
   // removals that free the space must still apply.
-  const bool awaits_rewrites = store.get_backlog() >= 1 && !store.is_waiting_for_space();
+  const bool awaits_rewrites = store.must_wait_for_rewrites() && !store.is_waiting_for_space();
   // An offline store applies one bounded part of the log, and saves it at the end.
   const bool is_paused = !context_.is_offline && (awaits_checkpoint || awaits_rewrites);
   if (!is_paused) {
@@ -76,7 +76,12 @@ void Checkpointer::update_apply_pause() {
     apply_wait_.emplace(DiskOperation::Kind::RequestWait);
   }
   if (std::exchange(context_.is_apply_paused, is_paused) && !is_paused) {
-    for (Replica* replica : replicas_.list_replicas()) replica->resume_blocked_work();
+    // The next pause can begin before all have had their turn.
+    std::vector<Replica*> replicas = replicas_.list_replicas();
+    if (replicas.empty()) return;
+    const auto first_index = static_cast<ptrdiff_t>(++resume_count_ % replicas.size());
+    std::ranges::rotate(replicas, replicas.begin() + first_index);
+    for (Replica* replica : replicas) replica->resume_blocked_work();
   }
 }
 

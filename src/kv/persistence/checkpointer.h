@@ -53,6 +53,7 @@ class Checkpointer {
   bool is_writing_ = false;
   bool is_awaited_ = false;            // The running checkpoint has waiters.
   bool is_waiting_for_space_ = false;  // The running write has failed on a full disk.
+  size_t resume_count_ = 0;
   size_t logged_size_bytes_ = 0;
   storage::LogPosition first_logged_position_ = 0;  // Of `logged_size_bytes_`, unless that is zero.
   size_t covered_size_bytes_ = 0;  // The log that the running checkpoint will release.
