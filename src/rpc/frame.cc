@@ -1,13 +1,13 @@
 #include "rpc/frame.h"
 
-#include <xxhash.h>
+#include "base/checksum.h"
 
 namespace hivegraph::rpc {
 namespace {
 
 uint64_t compute_checksum(std::string_view frame) {
   frame.remove_prefix(sizeof(FrameHeader::checksum));
-  return XXH3_64bits(frame.data(), frame.size());
+  return compute_xxh3_checksum(frame);
 }
 
 }  // namespace

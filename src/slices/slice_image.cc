@@ -1,6 +1,6 @@
 #include "slices/slice_image.h"
 
-#include <xxhash.h>
+#include "base/checksum.h"
 
 namespace hivegraph::slices {
 
@@ -13,7 +13,7 @@ ShardImage create_empty_image(ShardId id, Lane lane, const KeyRange& range) {
 }
 
 uint32_t compute_checksum(std::string_view bytes) {
-  return static_cast<uint32_t>(XXH3_64bits(bytes.data(), bytes.size()));
+  return static_cast<uint32_t>(compute_xxh3_checksum(bytes));
 }
 
 }  // namespace hivegraph::slices
