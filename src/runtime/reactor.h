@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 
 #include "base/types.h"
 
@@ -39,7 +40,7 @@ class Reactor {
 
   // Includes time during which the process or machine was suspended. Cheap enough for each request:
   // the clocks are read once for each callback that the reactor dispatches.
-  virtual MonotonicTime get_time() const = 0;
+  MonotonicTime get_time() const { return cached_time_ ? *cached_time_ : read_time(); }
   virtual WallTime get_wall_time() const = 0;
   // Returns the CPU time that the calling thread has used. Thread-safe. It is a system call.
   virtual Duration read_thread_cpu_time() const = 0;
@@ -64,6 +65,12 @@ class Reactor {
   virtual CoreScheduler& get_scheduler() = 0;
   // Null if files can be read only by blocking calls.
   virtual AsyncReader* get_async_reader() { return nullptr; }
+
+ protected:
+  // May set `cached_time_`, which saves a request about 25 virtual calls.
+  virtual MonotonicTime read_time() const = 0;
+
+  mutable std::optional<MonotonicTime> cached_time_;
 };
 
 }  // namespace hivegraph

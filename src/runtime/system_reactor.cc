@@ -15,9 +15,10 @@ SystemReactor::SystemReactor(size_t index, uint64_t random_seed)
 
 SystemReactor::~SystemReactor() = default;
 
-MonotonicTime SystemReactor::get_time() const {
-  if (!time_ || !is_running_) time_ = read_monotonic_clock();
-  return *time_;
+MonotonicTime SystemReactor::read_time() const {
+  const MonotonicTime time = read_monotonic_clock();
+  if (is_running_) cached_time_ = time;
+  return time;
 }
 
 WallTime SystemReactor::get_wall_time() const {
@@ -120,7 +121,7 @@ bool SystemReactor::prepare_to_sleep() {
   // Armed only before sleeping, so that rescheduling a timer makes no system call.
   if (const MonotonicTime deadline = timers_.get_first_deadline();
       deadline < poller_.get_wake_up_time()) {
-    time_.reset();
+    cached_time_.reset();
     if (deadline <= get_time()) return false;
     poller_.schedule_wake_up(deadline, get_time());
   }
@@ -130,7 +131,7 @@ bool SystemReactor::prepare_to_sleep() {
 }
 
 bool SystemReactor::begin_callback() {
-  time_.reset();
+  cached_time_.reset();
   wall_time_.reset();
   return !is_stopping_.load(std::memory_order_relaxed);
 }
@@ -154,7 +155,7 @@ void SystemReactor::run_posted_tasks() {
 }
 
 void SystemReactor::run_timers() {
-  time_.reset();
+  cached_time_.reset();
   last_expiry_time_ = get_time();
   while (timers_.get_first_deadline() <= last_expiry_time_ && begin_callback()) {
     auto& timer = static_cast<SystemTimer&>(timers_.pop_node());

@@ -36,7 +36,6 @@ class SystemReactor final : public Reactor {
   ~SystemReactor() override;
 
   size_t get_index() const override { return index_; }
-  MonotonicTime get_time() const override;
   WallTime get_wall_time() const override;
   Duration read_thread_cpu_time() const override;
   uint64_t generate_random() override { return random_(); }
@@ -75,6 +74,7 @@ class SystemReactor final : public Reactor {
     Callback<> on_expiry;
   };
 
+  MonotonicTime read_time() const override;
   void finish_extended_iteration();
   // Returns whether the sleep was interrupted.
   bool poll_events();
@@ -91,7 +91,6 @@ class SystemReactor final : public Reactor {
   std::mt19937_64 random_;
   std::atomic<bool> is_stopping_ = false;
   bool is_running_ = false;  // The clocks are cached only while callbacks are dispatched.
-  mutable std::optional<MonotonicTime> time_;
   mutable std::optional<WallTime> wall_time_;
 
   Poller poller_;

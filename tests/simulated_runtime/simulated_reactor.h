@@ -33,7 +33,7 @@ class SimulatedReactor final : public Reactor, private Network {
   SimulatedReactor(Process& process, size_t index);
 
   size_t get_index() const override { return index_; }
-  MonotonicTime get_time() const override { return process_.machine.clock.get_time(); }
+  MonotonicTime read_time() const override { return process_.machine.clock.get_time(); }
   WallTime get_wall_time() const override { return process_.machine.clock.get_wall_time(); }
   // Simulated code takes no time, so each measured step has a nominal cost.
   Duration read_thread_cpu_time() const override { return cpu_time_ += 100us; }

@@ -28,7 +28,7 @@ class InlineReactor final : public Reactor {
   }
 
   size_t get_index() const override { return base_.get_index(); }
-  MonotonicTime get_time() const override { return base_.get_time(); }
+  MonotonicTime read_time() const override { return base_.get_time(); }
   WallTime get_wall_time() const override { return base_.get_wall_time(); }
   uint64_t generate_random() override { return base_.generate_random(); }
   void defer(Phase phase, Callback<> task) override { base_.defer(phase, std::move(task)); }
