@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "base/prefetch.h"
+#include "slices/binary_search.h"
 #include "slices/page.h"
 
 namespace hivegraph::slices {
@@ -25,6 +26,11 @@ struct Delta {
     output =
         store_value(output, static_cast<uint16_t>(key.size() | (is_deletion ? deletion_flag : 0) |
                                                   (value.empty() ? 0 : value_flag)));
+    // A copy of a constant size needs no call.
+    if (is_packable(key, value)) {
+      std::memcpy(output, key.data(), packed_key_size_bytes);
+      return;
+    }
     if (!value.empty()) output = store_value(output, static_cast<uint32_t>(value.size()));
     store_bytes(store_bytes(output, key), value);
   }
@@ -35,6 +41,8 @@ struct Delta {
   std::string_view value;  // Empty for a deletion.
   bool is_deletion;
 };
+
+inline constexpr size_t packed_delta_size_bytes = sizeof(uint16_t) + packed_key_size_bytes;
 
 // Decodes the delta at `position`, which it advances. The bytes must have been verified.
 inline Delta read_delta(const char*& position) {
@@ -81,8 +89,8 @@ struct KeyBounds {
   std::string_view end;
 };
 
-// The latest delta of each of a few keys, encoded and sorted in one allocation. An empty list
-// occupies only a pointer.
+// The latest delta of each of a few keys, encoded and sorted in one allocation, which an empty list
+// does not have.
 class DeltaList {
  public:
   // A list must be divided once it exceeds either limit, so it has at most one more delta.
@@ -90,7 +98,7 @@ class DeltaList {
   static constexpr size_t max_size_bytes = 16 * kibibyte;
 
   DeltaList() = default;
-  DeltaList(const DeltaList& other) : DeltaList(other.get_bytes(), other.get_count()) {}
+  DeltaList(const DeltaList& other) : DeltaList(other, other.get_bytes(), other.get_count()) {}
   DeltaList(DeltaList&&) = default;
   DeltaList& operator=(DeltaList&&) = default;
 
@@ -102,6 +110,13 @@ class DeltaList {
   }
   bool is_oversized() const {
     return get_count() > max_count || (get_count() > 1 && header_->size_bytes > max_size_bytes);
+  }
+  // If false, no key starts with `prefix`. It does not read the allocation.
+  bool may_have_prefix(PackedPrefix prefix) const {
+    return (prefix_filter_ & get_filter_bit(prefix)) != 0;
+  }
+  void prefetch_first_delta() const {
+    if (!empty()) __builtin_prefetch(header_.get());
   }
   void prefetch_deltas() const {
     if (!empty()) prefetch_bytes(header_.get(), first_prefetch_bytes);
@@ -122,6 +137,17 @@ class DeltaList {
   // Removes and returns the upper half. The list must have at least two deltas.
   DeltaList split_upper_half();
 
+  // If true, the list is not empty, and each delta is packable and has `packed_delta_size_bytes`.
+  bool is_packed() const { return !empty() && header_->is_packed; }
+  // For such a list. Returns the offset in get_bytes() of the first key that is not less than
+  // `key`.
+  size_t find_packed_offset(const PackedKey& key) const {
+    const char* const first_key = get_data() + sizeof(uint16_t);
+    return packed_delta_size_bytes * find_partition_index(0, header_->count, [&](uint32_t index) {
+             return load_packed_key(first_key + (index * packed_delta_size_bytes)) < key;
+           });
+  }
+
  private:
   static constexpr size_t first_prefetch_bytes = 3 * cache_line_size_bytes;
   static constexpr size_t max_prefetch_bytes = kibibyte;
@@ -129,16 +155,29 @@ class DeltaList {
   struct Header {
     uint32_t capacity_bytes;
     uint32_t size_bytes;
-    uint32_t count;
+    uint16_t count;
+    bool is_packed;
   };
   struct Deleter {
-    void operator()(Header* header) const { ::operator delete(header); }
+    // Without the size, the allocator would take a cache miss to look it up.
+    void operator()(Header* header) const {
+      ::operator delete(header, sizeof(Header) + header->capacity_bytes);
+    }
   };
 
-  DeltaList(std::string_view bytes, size_t count, size_t extra_capacity_bytes = 0);
+  static uint64_t get_filter_bit(PackedPrefix prefix) {
+    return uint64_t{1} << (static_cast<uint64_t>(prefix) * 0x9E3779B97F4A7C15 >> 58);
+  }
+
+  // `bytes` are `count` deltas of `source`.
+  DeltaList(const DeltaList& source, std::string_view bytes, size_t count,
+            size_t extra_capacity_bytes = 0);
+  // Returns the offset of the first delta whose key is not less than `key`.
+  size_t find_offset(std::string_view key) const;
   char* get_data() const { return reinterpret_cast<char*>(header_.get() + 1); }
 
   std::unique_ptr<Header, Deleter> header_;
+  uint64_t prefix_filter_ = 0;  // A Bloom filter of the keys' packed prefixes.
 };
 
 }  // namespace hivegraph::slices

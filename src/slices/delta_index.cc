@@ -11,6 +11,9 @@ namespace {
 
 // A smaller image is folded again with a preceding leaf that has changed.
 constexpr size_t min_kept_image_bytes = block_size_bytes / 4;
+// A read of a long list usually continues in the next leaf.
+constexpr size_t prefetched_leaf_count = 2;
+constexpr size_t prefetched_image_bytes = 4 * cache_line_size_bytes;
 
 using DeltaArray = std::array<Delta, DeltaList::max_count + 1>;
 
@@ -72,20 +75,54 @@ uint32_t count_merged_rows(const PageView& page, const DeltaList& list, const Ke
   return count;
 }
 
+size_t find_covering_leaf(size_t leaf_count, auto starts_before) {
+  // The start of a list takes most insertions and reads.
+  if (leaf_count == 1 || !starts_before(1)) return 0;
+  return find_partition_index(2, leaf_count, starts_before) - 1;
+}
+
 }  // namespace
 
 size_t DeltaIndex::Leaf::get_memory_bytes() const {
-  return sizeof(Leaf) + sizeof(Leaf*) + start_key.capacity() + deltas.get_memory_bytes() +
-         (image ? 2 * sizeof(std::string) + image->size() : 0);
+  return sizeof(Leaf) + sizeof(Leaf*) + sizeof(PackedKey) + start_key.capacity() +
+         deltas.get_memory_bytes() + (image ? cache_line_size_bytes + image_size_bytes : 0);
+}
+
+void DeltaIndex::Division::insert_leaf(size_t index, std::unique_ptr<Leaf> leaf) {
+  const auto offset = static_cast<ptrdiff_t>(index);
+  packed_start_keys.insert(packed_start_keys.begin() + offset,
+                           round_up_to_packed_key(leaf->start_key));
+  leaves.insert(leaves.begin() + offset, std::move(leaf));
+}
+
+uint32_t DeltaIndex::Division::prefetch_leaf(std::string_view key) const {
+  const size_t leaf = find_leaf(round_up_to_packed_key(key));
+  for (size_t index = leaf; index < std::min(leaf + prefetched_leaf_count, leaves.size());
+       ++index) {
+    prefetch_object(*leaves[index]);
+  }
+  return leaf;
+}
+
+void DeltaIndex::Division::prefetch_leaf_rows(uint32_t leaf, bool is_read) const {
+  const size_t end = std::min(leaf + (is_read ? prefetched_leaf_count : 1), leaves.size());
+  for (size_t index = leaf; index < end; ++index) {
+    leaves[index]->deltas.prefetch_deltas();
+    if (is_read && leaves[index]->image) {
+      prefetch_bytes(leaves[index]->image.get(), prefetched_image_bytes);
+    }
+  }
 }
 
 size_t DeltaIndex::Division::find_leaf(std::string_view key) const {
-  const auto starts_before = [&](uint32_t leaf) {
-    return !is_key_less(key, leaves[leaf]->start_key);
-  };
-  // The start of a list takes most insertions and reads.
-  if (leaves.size() == 1 || !starts_before(1)) return 0;
-  return find_partition_index(2, leaves.size(), starts_before) - 1;
+  if (key.size() == packed_key_size_bytes) return find_leaf(load_packed_key(key.data()));
+  return find_covering_leaf(
+      leaves.size(), [&](uint32_t leaf) { return !is_key_less(key, leaves[leaf]->start_key); });
+}
+
+size_t DeltaIndex::Division::find_leaf(const PackedKey& key) const {
+  return find_covering_leaf(leaves.size(),
+                            [&](uint32_t leaf) { return !(key < packed_start_keys[leaf]); });
 }
 
 KeyBounds DeltaIndex::Division::get_leaf_bounds(size_t leaf) const {
@@ -97,7 +134,7 @@ KeyBounds DeltaIndex::Division::get_leaf_bounds(size_t leaf) const {
 
 PageView DeltaIndex::Division::get_source_page(size_t leaf, const char* base_page) const {
   if (!is_folded) return PageView(base_page);
-  return PageView(leaves[leaf]->image ? leaves[leaf]->image->data() : nullptr);
+  return PageView(leaves[leaf]->image.get());
 }
 
 size_t DeltaIndex::PageDeltas::get_memory_bytes() const {
@@ -111,7 +148,7 @@ size_t DeltaIndex::PageDeltas::get_memory_bytes() const {
 
 DeltaIndex::Division& DeltaIndex::PageDeltas::create_division() {
   division = std::make_unique<Division>();
-  division->leaves.push_back(std::make_unique<Leaf>(Leaf{.deltas = std::move(deltas)}));
+  division->append_leaf(std::make_unique<Leaf>(Leaf{.deltas = std::move(deltas)}));
   return *division;
 }
 
@@ -142,15 +179,15 @@ void DeltaIndex::add_delta(uint32_t page, const Delta& delta) {
     entry.create_division();
     delta_memory_bytes_ += entry.get_memory_bytes();
   }
-  auto& leaves = entry.division->leaves;
-  Leaf& lower = *leaves[leaf];
+  Leaf& lower = *entry.division->leaves[leaf];
   delta_memory_bytes_ -= lower.get_memory_bytes();
-  auto upper =
-      std::make_unique<Leaf>(Leaf{.image = lower.image, .deltas = lower.deltas.split_upper_half()});
+  auto upper = std::make_unique<Leaf>(Leaf{.image = lower.image,
+                                           .image_size_bytes = lower.image_size_bytes,
+                                           .deltas = lower.deltas.split_upper_half()});
   const char* first_delta = upper->deltas.get_bytes().data();
   upper->start_key = read_delta(first_delta).key;
   delta_memory_bytes_ += lower.get_memory_bytes() + upper->get_memory_bytes();
-  leaves.insert(leaves.begin() + static_cast<ptrdiff_t>(leaf) + 1, std::move(upper));
+  entry.division->insert_leaf(leaf + 1, std::move(upper));
 }
 
 void DeltaIndex::add_deltas(const PageTable& table, std::span<const Delta> deltas) {
@@ -172,7 +209,7 @@ void DeltaIndex::split_into(uint32_t boundary_page, DeltaIndex& target) {
   if (source.division) {
     copy.division = std::make_unique<Division>(Division{source.division->is_folded});
     for (const auto& leaf : source.division->leaves) {
-      copy.division->leaves.push_back(std::make_unique<Leaf>(*leaf));
+      copy.division->append_leaf(std::make_unique<Leaf>(*leaf));
     }
   }
   target.row_counts_ = row_counts_;
@@ -217,6 +254,24 @@ DeltaIndex::ScanResult DeltaIndex::scan_page(uint32_t page, const char* base_pag
     result = {leaf_result.is_complete, result.merged_delta_count + leaf_result.merged_delta_count};
   }
   return result;
+}
+
+bool DeltaIndex::read_packed_rows(uint32_t page, const char* base_page, PackedKeyBounds bounds,
+                                  PackedReader& reader) const {
+  const Division* division = pages_[page].division.get();
+  if (!division) return reader.merge_rows(PageView(base_page), pages_[page].deltas, bounds);
+  const PackedKey end = bounds.end;
+  for (size_t leaf = division->find_leaf(bounds.start);
+       bounds.start < end && reader.get_remaining_count() > 0; ++leaf) {
+    const bool is_last = leaf + 1 == division->leaves.size();
+    bounds.end = is_last ? end : std::min(end, division->packed_start_keys[leaf + 1]);
+    if (!reader.merge_rows(division->get_source_page(leaf, base_page),
+                           division->leaves[leaf]->deltas, bounds)) {
+      return false;
+    }
+    bounds.start = bounds.end;
+  }
+  return true;
 }
 
 size_t DeltaIndex::get_leaf_count(uint32_t page) const {
@@ -275,22 +330,24 @@ void DeltaIndex::fold_page(uint32_t page, const char* base_page) {
   PageDeltas& entry = pages_[page];
   delta_memory_bytes_ -= entry.get_memory_bytes();
   Division& division = entry.division ? *entry.division : entry.create_division();
-  std::vector<std::unique_ptr<Leaf>> leaves;
+  Division folded{.is_folded = true};
   uint32_t row_count = 0;
   PageBuilder builder([&](const BuiltPage& image) {
-    leaves.push_back(std::make_unique<Leaf>(
-        Leaf{std::string(image.first_key), std::make_shared<const std::string>(image.bytes)}));
+    auto bytes = std::make_shared_for_overwrite<char[]>(image.bytes.size());
+    store_bytes(bytes.get(), image.bytes);
+    folded.append_leaf(std::make_unique<Leaf>(
+        Leaf{std::string(image.first_key), std::move(bytes), image.bytes.size()}));
     row_count += image.row_count;
   });
   bool follows_changed_leaf = false;
   for (size_t index = 0; index < division.leaves.size(); ++index) {
     Leaf& leaf = *division.leaves[index];
     if (leaf.image && leaf.deltas.empty() &&
-        (!follows_changed_leaf || leaf.image->size() >= min_kept_image_bytes)) {
+        (!follows_changed_leaf || leaf.image_size_bytes >= min_kept_image_bytes)) {
       builder.finish_page();
-      row_count += PageView(leaf.image->data()).get_row_count();
+      row_count += PageView(leaf.image.get()).get_row_count();
       // A scan reads only the start keys of its own leaf and the next one, so this can move.
-      leaves.push_back(std::move(division.leaves[index]));
+      folded.append_leaf(std::move(division.leaves[index]));
       follows_changed_leaf = false;
     } else {
       scan_leaf(page, index, base_page, KeyBounds::get_unbounded(), KeyOrder::Ascending, builder);
@@ -298,8 +355,8 @@ void DeltaIndex::fold_page(uint32_t page, const char* base_page) {
     }
   }
   builder.finish_page();
-  if (leaves.empty()) leaves.push_back(std::make_unique<Leaf>());
-  division = {.is_folded = true, .leaves = std::move(leaves)};
+  if (folded.leaves.empty()) folded.append_leaf(std::make_unique<Leaf>());
+  division = std::move(folded);
   row_counts_[page] = row_count;
   delta_memory_bytes_ += entry.get_memory_bytes();
 }

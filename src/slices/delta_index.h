@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "slices/delta.h"
+#include "slices/packed_reader.h"
 #include "slices/page_table.h"
 
 namespace hivegraph::slices {
@@ -47,9 +48,29 @@ class DeltaIndex {
 
   void prefetch_entry(uint32_t page) const { __builtin_prefetch(&pages_[page]); }
   void prefetch_row_count(uint32_t page) const { __builtin_prefetch(&row_counts_[page]); }
-  void prefetch_deltas(uint32_t page) const { pages_[page].deltas.prefetch_deltas(); }
+  void prefetch_first_delta(uint32_t page) const {
+    if (has_leaves(page)) return __builtin_prefetch(pages_[page].division.get());
+    pages_[page].deltas.prefetch_first_delta();
+  }
+  void prefetch_deltas(uint32_t page) const {
+    pages_[page].deltas.prefetch_deltas();
+    if (has_leaves(page)) prefetch_object(*pages_[page].division);
+  }
   void prefetch_remaining_deltas(uint32_t page) const {
     pages_[page].deltas.prefetch_remaining_deltas();
+    if (has_leaves(page)) pages_[page].division->prefetch_first_leaves();
+  }
+  // The next two steps for a page with leaves. The first returns the leaf of `key`, or a nearby
+  // one. The second accepts a leaf that no longer exists.
+  uint32_t prefetch_leaf(uint32_t page, std::string_view key) const {
+    return has_leaves(page) ? pages_[page].division->prefetch_leaf(key) : 0;
+  }
+  void prefetch_leaf_rows(uint32_t page, uint32_t leaf, bool is_read) const {
+    if (has_leaves(page)) pages_[page].division->prefetch_leaf_rows(leaf, is_read);
+  }
+  // If false, no delta of the page has a key that starts with `prefix`.
+  bool may_have_deltas(uint32_t page, PackedPrefix prefix) const {
+    return has_leaves(page) || pages_[page].deltas.may_have_prefix(prefix);
   }
   bool has_deltas(uint32_t page) const { return !pages_[page].deltas.empty() || has_leaves(page); }
   bool has_leaves(uint32_t page) const { return pages_[page].division != nullptr; }
@@ -64,6 +85,9 @@ class DeltaIndex {
 
   ScanResult scan_page(uint32_t page, const char* base_page, const KeyBounds& bounds,
                        KeyOrder order, RowSink& sink) const;
+  // See PackedReader::merge_rows(), whose result it returns.
+  bool read_packed_rows(uint32_t page, const char* base_page, PackedKeyBounds bounds,
+                        PackedReader& reader) const;
   // For a scan in bounded steps. A page without leaves counts as one.
   size_t get_leaf_count(uint32_t page) const;
   ScanResult scan_leaf(uint32_t page, size_t leaf, const char* base_page, const KeyBounds& bounds,
@@ -97,16 +121,28 @@ class DeltaIndex {
     size_t get_memory_bytes() const;
 
     std::string start_key;
-    std::shared_ptr<const std::string> image;  // Null if the page is not folded, or has no rows.
+    std::shared_ptr<const char[]> image;  // Null if the page is not folded, or has no rows.
+    size_t image_size_bytes = 0;
     DeltaList deltas;
   };
   struct Division {
+    void insert_leaf(size_t index, std::unique_ptr<Leaf> leaf);
+    void append_leaf(std::unique_ptr<Leaf> leaf) { insert_leaf(leaves.size(), std::move(leaf)); }
+    void prefetch_first_leaves() const {
+      __builtin_prefetch(leaves.data());
+      __builtin_prefetch(packed_start_keys.data() + 1);
+    }
+    uint32_t prefetch_leaf(std::string_view key) const;
+    void prefetch_leaf_rows(uint32_t leaf, bool is_read) const;
     size_t find_leaf(std::string_view key) const;
+    size_t find_leaf(const PackedKey& key) const;
     KeyBounds get_leaf_bounds(size_t leaf) const;
     PageView get_source_page(size_t leaf, const char* base_page) const;
 
     bool is_folded = false;
     std::vector<std::unique_ptr<Leaf>> leaves;  // Never empty.
+    // The start key of each leaf, rounded up. A search among them reads no leaf.
+    std::vector<PackedKey> packed_start_keys;
   };
   struct PageDeltas {
     size_t get_memory_bytes() const;

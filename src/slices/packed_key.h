@@ -21,6 +21,7 @@ struct PackedSuffix {
   uint64_t high;  // 48 bits.
   uint64_t low;
 
+  __uint128_t to_integer() const { return __uint128_t{high} << 64 | low; }
   auto operator<=>(const PackedSuffix&) const = default;
 };
 
@@ -29,6 +30,18 @@ struct PackedKey {
   PackedSuffix suffix;
 
   bool operator==(const PackedKey&) const = default;
+  // Has no branch. A prefix is too short for the sum to overflow.
+  bool operator<(const PackedKey& other) const {
+    return prefix < other.prefix + (suffix.to_integer() < other.suffix.to_integer() ? 1 : 0);
+  }
+};
+
+// The packed keys in [start, end).
+struct PackedKeyBounds {
+  bool is_empty() const { return !(start < end); }
+
+  PackedKey start;
+  PackedKey end;
 };
 
 inline bool is_packable(std::string_view key, std::string_view value) {
@@ -43,9 +56,14 @@ inline PackedPrefix load_packed_prefix(const char* key) {
   return PackedPrefix{load_big_endian(key)} << 32 | static_cast<uint32_t>(load_big_endian(key + 4));
 }
 
+// Reads `packed_suffix_size_bytes` bytes.
+inline PackedSuffix load_packed_suffix(const char* suffix) {
+  return {load_big_endian(suffix) >> 16, load_big_endian(suffix + 6)};
+}
+
 // Reads `packed_key_size_bytes` bytes.
 inline PackedKey load_packed_key(const char* key) {
-  return {load_packed_prefix(key), {load_big_endian(key + 12) >> 16, load_big_endian(key + 18)}};
+  return {load_packed_prefix(key), load_packed_suffix(key + packed_prefix_size_bytes)};
 }
 
 // Writes `packed_suffix_size_bytes` bytes.

@@ -33,10 +33,6 @@ bool is_suffix_less(std::string_view left, std::string_view right) {
           static_cast<uint8_t>(*left_end) < static_cast<uint8_t>(*right_end));
 }
 
-__uint128_t to_integer(const PackedSuffix& suffix) {
-  return __uint128_t{suffix.high} << 64 | suffix.low;
-}
-
 }  // namespace
 
 PageView::PageView(const char* data) : data_(data) {
@@ -102,18 +98,21 @@ inline uint32_t PageView::find_group(PackedPrefix prefix_difference, uint32_t fi
   return find_partition_index(first_group + 2, group_count_, is_before);
 }
 
-void PageView::prefetch_group(std::string_view key) const {
-  if (!is_packed_ || key.size() < packed_prefix_size_bytes) return;
-  const PackedPrefix difference = load_packed_prefix(key.data()) - prefix_base_;
-  const uint32_t group = find_group(difference, 0);
-  if (group == group_count_ || load_prefix_difference(group) != difference) return;
-  prefetch_rows(get_group_start(group), get_group_start(group + 1), KeyOrder::Ascending);
+PageView::PackedGroup PageView::find_packed_group(PackedPrefix prefix) const {
+  if (row_count_ == 0) return {};
+  if (prefix < prefix_base_) return {.has_later_group = true};
+  const PackedPrefix difference = prefix - prefix_base_;
+  const uint32_t group = find_partition_index(
+      0, group_count_, [&](uint32_t index) { return load_prefix_difference(index) < difference; });
+  if (group == group_count_) return {};
+  if (load_prefix_difference(group) != difference) return {.has_later_group = true};
+  return {get_group_start(group), get_group_start(group + 1), group + 1 < group_count_};
 }
 
-inline PackedSuffix PageView::load_suffix(uint32_t index) const {
-  const char* row = rows_ + size_t{index} * row_size_bytes_;
-  return {suffix_base_.high + (load_value<uint64_t>(row + low_width_bytes_) & suffix_mask_.high),
-          suffix_base_.low + (load_value<uint64_t>(row) & suffix_mask_.low)};
+void PageView::prefetch_group(std::string_view key) const {
+  if (!is_packed_ || key.size() < packed_prefix_size_bytes) return;
+  const PackedGroup group = find_packed_group(load_packed_prefix(key.data()));
+  prefetch_rows(group.first_index, group.end_index, KeyOrder::Ascending);
 }
 
 RowPosition PageView::find_packed_row(std::string_view key, RowPosition start) const {
@@ -129,7 +128,7 @@ RowPosition PageView::find_packed_row(std::string_view key, RowPosition start) c
   }
   const uint32_t end_index = get_group_start(group + 1);
   const auto is_before = [&](uint32_t index) {
-    return to_integer(load_suffix(index)) < to_integer(target.suffix);
+    return load_suffix(index).to_integer() < target.suffix.to_integer();
   };
   // New rows often precede all stored rows of their group.
   row = std::max(row, start.index);

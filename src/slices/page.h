@@ -72,11 +72,6 @@ class PageView {
   // A null `data` stands for a page without rows.
   explicit PageView(const char* data);
 
-  // Starts to load the header and a typical group directory into the processor's cache.
-  static void prefetch_directory(const char* data) {
-    prefetch_bytes(data, 8 * cache_line_size_bytes);
-  }
-
   uint32_t get_row_count() const { return row_count_; }
   // The number of distinct prefixes in a packed page, and otherwise of rows.
   uint32_t get_group_count() const { return group_count_; }
@@ -97,11 +92,25 @@ class PageView {
                       : emit_general_rows(first.index, end.index, order, sink);
   }
 
+  // The rows of a packed page that have one prefix.
+  struct PackedGroup {
+    uint32_t first_index = 0;
+    uint32_t end_index = 0;
+    bool has_later_group = false;  // The page has a row with a greater prefix.
+  };
+  // The next two calls require it.
+  bool has_only_packed_rows() const { return is_packed_ || row_count_ == 0; }
+  PackedGroup find_packed_group(PackedPrefix prefix) const;
+  PackedSuffix load_suffix(uint32_t index) const {
+    const char* row = rows_ + size_t{index} * row_size_bytes_;
+    return {suffix_base_.high + (load_value<uint64_t>(row + low_width_bytes_) & suffix_mask_.high),
+            suffix_base_.low + (load_value<uint64_t>(row) & suffix_mask_.low)};
+  }
+
  private:
   PackedPrefix load_prefix_difference(uint32_t group) const;
   uint32_t get_group_start(uint32_t group) const;
   uint32_t find_group(PackedPrefix prefix_difference, uint32_t first_group) const;
-  PackedSuffix load_suffix(uint32_t index) const;
   RowPosition find_packed_row(std::string_view key, RowPosition start) const;
   bool emit_packed_rows(RowPosition first, RowPosition end, KeyOrder order, RowSink& sink) const;
 

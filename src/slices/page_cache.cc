@@ -14,17 +14,17 @@ constexpr size_t epochs_per_capacity = 128;
 constexpr size_t min_epoch_bytes = 16 * block_size_bytes;
 constexpr uint32_t max_epoch_tick_count = 1024;
 constexpr uint32_t ticks_per_decay = 1 << 17;
-constexpr uint8_t tail_kind = 0;
 constexpr size_t max_searched_frames_per_tail_page = 32;
 
 // A page with more groups serves more distinct reads.
 uint8_t classify_page(std::string_view bytes, bool is_tail) {
-  if (is_tail) return tail_kind;
+  if (is_tail) return PageUsage::tail_kind;
   const uint32_t group_count = PageView(bytes.data()).get_group_count();
   if (load_value<PageEncoding>(bytes.data()) == PageEncoding::General) {
-    return 13 + std::min<uint32_t>(std::bit_width(group_count) / 3, 2);
+    return PageUsage::first_general_kind + std::min<uint32_t>(std::bit_width(group_count) / 3, 2);
   }
-  return 1 + std::min<uint32_t>(group_count / 6, 11);
+  return 1 + std::min<uint32_t>(group_count / PageUsage::groups_per_kind,
+                                PageUsage::first_general_kind - 2);
 }
 
 }  // namespace
@@ -176,7 +176,7 @@ bool PageCache::evict_tail_pages(size_t size_bytes) {
     const Entry& entry = frames_[tail_search_frame_];
     if (entry.owner == nullptr) continue;
     const PageUsage usage = entry.get_slot().usage;
-    if (usage.kind == tail_kind && usage.hit_count < PageUsage::max_hit_count &&
+    if (usage.kind == PageUsage::tail_kind && usage.hit_count < PageUsage::max_hit_count &&
         get_age(usage) > time_ - previous_epoch_start_time_) {
       free_page(entry.get_slot());
       ++eviction_count_;

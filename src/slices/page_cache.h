@@ -17,6 +17,17 @@ struct PageUsage {
   static constexpr uint64_t max_hit_count = 7;
   static constexpr int time_bit_count = 30;
   static constexpr int entry_index_bit_count = 26;  // Limits one cache to 256 GiB.
+  // The kinds are tail pages, then packed pages by their number of groups, then general pages.
+  static constexpr uint8_t tail_kind = 0;
+  static constexpr uint8_t first_general_kind = 13;
+  static constexpr uint32_t groups_per_kind = 6;
+
+  size_t estimate_directory_bytes() const {
+    constexpr size_t typical_entry_bytes = 11;
+    constexpr uint64_t general_page_factor = 7;
+    return sizeof(PackedPageHeader) + ((kind < first_general_kind ? kind : general_page_factor) *
+                                       groups_per_kind * typical_entry_bytes);
+  }
 
   uint64_t access_time : time_bit_count;
   uint64_t hit_count : 3;
@@ -37,7 +48,18 @@ class CachedPages {
   const char* find_page(uint32_t page);
   // Like find_page(), but does not count as an access.
   const char* peek_page(uint32_t page) const { return slots_[page].data; }
+  // Counts an access, unless the page is not cached.
+  void record_access(uint32_t page);
   void prefetch_slot(uint32_t page) const { __builtin_prefetch(&slots_[page]); }
+  // These start to load the header of a cached page into the processor's cache, and the second one
+  // its group directory too.
+  void prefetch_header(uint32_t page) const {
+    if (const char* data = peek_page(page)) __builtin_prefetch(data);
+  }
+  void prefetch_directory(uint32_t page) const {
+    const Slot& slot = slots_[page];
+    if (slot.data != nullptr) prefetch_bytes(slot.data, slot.usage.estimate_directory_bytes());
+  }
   PageUsage get_usage(uint32_t page) const { return slots_[page].usage; }
 
   enum class Origin : uint8_t { Miss, Prefetch };
@@ -175,14 +197,18 @@ class PageCache {
   std::array<ClassStatistics, 16 * (PageUsage::max_hit_count + 1) * age_class_count> classes_;
 };
 
-inline const char* CachedPages::find_page(uint32_t page) {
+inline void CachedPages::record_access(uint32_t page) {
   Slot& slot = slots_[page];
-  if (slot.data == nullptr) return nullptr;
-  PageView::prefetch_directory(slot.data);
+  if (slot.data == nullptr) return;
   cache_.record_access(slot.usage);
   cache_.accessed_bytes_ +=
       cache_.is_in_frame(slot) ? block_size_bytes : cache_.get_entry(slot).size_bytes;
-  return slot.data;
+}
+
+inline const char* CachedPages::find_page(uint32_t page) {
+  prefetch_directory(page);
+  record_access(page);
+  return peek_page(page);
 }
 
 }  // namespace hivegraph::slices

@@ -57,14 +57,14 @@ void PageTable::build_radix_table() {
       get_fence(1).substr(0, count_shared_bytes(get_fence(1), get_fence(page_count - 1)));
   for (uint32_t page = 1; page < page_count; ++page)
     fence_words_[page] = load_word(get_fence(page));
-  min_word_ = fence_words_[1];
-  const uint64_t word_range = fence_words_[page_count - 1] - min_word_;
+  min_high_half_ = fence_words_[1] >> 64;
+  const uint64_t word_range = (fence_words_[page_count - 1] >> 64) - min_high_half_;
   radix_shift_ = std::max<int>(0, static_cast<int>(std::bit_width(word_range)) -
                                       static_cast<int>(std::bit_width(page_count / 2)));
   radix_table_.resize((word_range >> radix_shift_) + 2);
   uint32_t page = 1;
   for (size_t bucket = 0; bucket < radix_table_.size(); ++bucket) {
-    while (page < page_count && (fence_words_[page] - min_word_) >> radix_shift_ < bucket) ++page;
+    while (page < page_count && get_bucket(fence_words_[page]) < bucket) ++page;
     radix_table_[bucket] = page;
   }
 }
@@ -83,17 +83,22 @@ inline bool PageTable::has_shared_prefix(std::string_view key) const {
   return true;
 }
 
-inline uint64_t PageTable::load_word(std::string_view key) const {
+inline PageTable::Word PageTable::load_word(std::string_view key) const {
   key.remove_prefix(shared_prefix_.size());
-  if (key.size() >= sizeof(uint64_t)) return load_big_endian(key.data());
-  std::array<char, sizeof(uint64_t)> padded{};
-  store_bytes(padded.data(), key);
-  return load_big_endian(padded.data());
+  if (key.size() < sizeof(uint64_t)) [[unlikely]] {
+    std::array<char, sizeof(uint64_t)> padded{};
+    store_bytes(padded.data(), key);
+    return Word{load_big_endian(padded.data())} << 64;
+  }
+  // The two loads overlap in a key of under 16 bytes, and then agree on the bytes that they share.
+  const size_t offset = std::min(key.size() - sizeof(uint64_t), sizeof(uint64_t));
+  return Word{load_big_endian(key.data())} << 64 | Word{load_big_endian(key.data() + offset)}
+                                                       << (64 - (8 * offset));
 }
 
 void PageTable::prefetch_candidates(std::string_view key) const {
   if (key.size() < shared_prefix_.size()) return;
-  const uint64_t bucket = (load_word(key) - min_word_) >> radix_shift_;
+  const uint64_t bucket = get_bucket(load_word(key));
   if (bucket < radix_table_.size()) __builtin_prefetch(&radix_table_[bucket]);
 }
 
@@ -103,23 +108,23 @@ PageTable::Candidates PageTable::find_candidates(std::string_view key) const {
   if (!has_shared_prefix(key)) {
     return key < shared_prefix_ ? Candidates{0, 0} : Candidates{last_page, last_page};
   }
-  const uint64_t word = load_word(key);
-  if (word < min_word_) return {0, 0};
-  const uint64_t bucket = (word - min_word_) >> radix_shift_;
+  const Word word = load_word(key);
+  if (word >> 64 < min_high_half_) return {0, 0};
+  const uint64_t bucket = get_bucket(word);
   if (bucket >= radix_table_.size() - 1) return {last_page, last_page};
   return {radix_table_[bucket] - 1, radix_table_[bucket + 1] - 1};
 }
 
 uint32_t PageTable::find_page(std::string_view key, Candidates candidates) const {
   if (candidates.first_page == candidates.last_page) return candidates.first_page;
-  const uint64_t word = load_word(key);
+  const Word word = load_word(key);
   const auto is_fence_before = [&](uint32_t page) {
     if (fence_words_[page] == word) [[unlikely]]
       return !is_key_less(key, get_fence(page));
     return fence_words_[page] < word;
   };
   uint32_t page = candidates.first_page + 1;
-  // The many pages of a long list have equal words, and most searches among them are for its start.
+  // The many pages of a long list share a bucket, and most searches among them are for its start.
   if (candidates.last_page - page > max_linear_page_count) {
     for (const uint32_t end_page = page + max_linear_page_count; page < end_page; ++page) {
       if (!is_fence_before(page)) return page - 1;
@@ -147,7 +152,7 @@ uint32_t PageTable::find_last_page(uint32_t first_page, std::string_view end_key
 
 size_t PageTable::get_memory_bytes() const {
   return sizeof(*this) + pages_.size() * sizeof(Page) + fences_.size() + shared_prefix_.size() +
-         fence_words_.size() * sizeof(uint64_t) + radix_table_.size() * sizeof(uint32_t);
+         fence_words_.size() * sizeof(Word) + radix_table_.size() * sizeof(uint32_t);
 }
 
 }  // namespace hivegraph::slices

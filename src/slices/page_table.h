@@ -83,18 +83,24 @@ class PageTable {
 
   void build_radix_table();
   bool has_shared_prefix(std::string_view key) const;
-  // Returns the eight bytes after the shared prefix, padded with zeros, as a big-endian number.
-  uint64_t load_word(std::string_view key) const;
+  // The 16 bytes after the shared prefix, padded with zeros, as a big-endian number. Eight would
+  // not tell the pages of one long list apart.
+  using Word = __uint128_t;
+  Word load_word(std::string_view key) const;
+  // Wraps around for a word below that of the first fence.
+  uint64_t get_bucket(Word word) const {
+    return (static_cast<uint64_t>(word >> 64) - min_high_half_) >> radix_shift_;
+  }
 
   std::vector<Page> pages_;  // With one more for the ends of the last page.
   std::string fences_;
 
   // These describe the fences of pages 1 and later. Most searches read only the two vectors.
   std::string shared_prefix_;
-  std::vector<uint64_t> fence_words_;
-  // The first page whose word, less `min_word_` and shifted right, is not less than the index.
+  std::vector<Word> fence_words_;
+  // The first page whose bucket is not less than the index.
   std::vector<uint32_t> radix_table_;
-  uint64_t min_word_ = 0;
+  uint64_t min_high_half_ = 0;  // Of the words.
   int radix_shift_ = 0;
 };
 

@@ -1,6 +1,7 @@
 // The reads of a shard. shard_rows.cc has its changes.
 #include <absl/container/inlined_vector.h>
 
+#include "slices/key_prefetcher.h"
 #include "slices/shard_rows.h"
 #include "slices/slice_loader.h"
 
@@ -9,7 +10,6 @@ namespace {
 
 using ScanEnd = ShardRows::ScanEnd;
 
-constexpr size_t max_overlapped_hint_count = 16;
 constexpr size_t max_read_ahead_page_count = 32;
 constexpr size_t empty_page_discount = 8;
 constexpr size_t max_count_load_page_count = 64;
@@ -29,14 +29,26 @@ constexpr size_t max_merge_work = 192;
 // one.
 constexpr uint64_t folded_page_work = 32;
 
+bool has_packed_keys(const storage::PackedRange& range) {
+  return range.prefix.size() == packed_prefix_size_bytes &&
+         range.first_suffix.size() == packed_suffix_size_bytes &&
+         range.last_suffix.size() == packed_suffix_size_bytes;
+}
+
+// Both bounds of the result have the prefix of `range`, so the suffix of the end can have 113 bits.
+PackedKeyBounds load_packed_bounds(const storage::PackedRange& range) {
+  const PackedPrefix prefix = load_packed_prefix(range.prefix.data());
+  PackedSuffix end = load_packed_suffix(range.last_suffix.data());
+  end.high += ++end.low == 0 ? 1 : 0;
+  return {{prefix, load_packed_suffix(range.first_suffix.data())}, {prefix, end}};
+}
+
 // Converts a PackedRange to a half-open range of keys.
 class PackedBounds {
  public:
   explicit PackedBounds(const storage::PackedRange& range) {
     // Bounds of the size of a packed prefix are found in a page's directory alone.
-    const bool is_packed_key = range.prefix.size() == packed_prefix_size_bytes &&
-                               range.first_suffix.size() == packed_suffix_size_bytes &&
-                               range.last_suffix.size() == packed_suffix_size_bytes;
+    const bool is_packed_key = has_packed_keys(range);
     bytes_.resize(2 * range.prefix.size() + range.first_suffix.size() + range.last_suffix.size() +
                   1);
     char* const start = bytes_.data();
@@ -213,56 +225,10 @@ ScanEnd ShardRows::visit_spans(RowFamily family, const KeyBounds& bounds, KeyOrd
   return ScanEnd::EndOfRange;
 }
 
-ShardRows::KeyHint ShardRows::create_hint(std::string_view key, bool is_read) const {
-  const bool is_packed =
-      key.size() == packed_prefix_size_bytes || key.size() == packed_key_size_bytes;
-  return {this, is_packed ? RowFamily::Packed : RowFamily::General, is_read, key};
-}
-
 void ShardRows::prefetch_rows(std::span<const std::string_view> keys) {
-  if (keys.size() < 2) return;
-  absl::InlinedVector<KeyHint, max_overlapped_hint_count> hints;
-  for (const std::string_view key : keys) hints.push_back(create_hint(key, /*is_read=*/true));
-  prefetch_keys(hints);
-}
-
-void ShardRows::prefetch_keys(std::span<const KeyHint> hints) {
-  struct Search {
-    const KeyHint* hint;
-    const OpenSlice* open;
-    PageTable::Candidates candidates;
-    uint32_t page;
-    const char* base_page;
-  };
-  std::array<Search, max_overlapped_hint_count> storage;
-  while (!hints.empty()) {
-    size_t count = 0;
-    for (; !hints.empty() && count < storage.size(); hints = hints.subspan(1)) {
-      const SliceList& slices = hints[0].shard->slices_[hints[0].family];
-      if (slices.empty()) continue;
-      const OpenSlice* open = slices[find_slice(slices, hints[0].key)]->open.get();
-      if (open == nullptr) continue;
-      open->table.prefetch_candidates(hints[0].key);
-      storage[count++] = {hints.data(), open};
-    }
-    const std::span searches(storage.data(), count);
-    for (Search& search : searches)
-      search.candidates = search.open->prefetch_entries(search.hint->key);
-    for (Search& search : searches) {
-      const uint32_t page = search.page =
-          search.open->table.find_page(search.hint->key, search.candidates);
-      search.open->index.prefetch_deltas(page);
-      if (!search.hint->is_read) {
-        search.open->index.prefetch_row_count(page);
-      } else if ((search.base_page = search.open->pages->peek_page(page))) {
-        PageView::prefetch_directory(search.base_page);
-      }
-    }
-    for (const Search& search : searches) {
-      search.open->index.prefetch_remaining_deltas(search.page);
-      if (search.base_page != nullptr) PageView(search.base_page).prefetch_group(search.hint->key);
-    }
-  }
+  KeyPrefetcher prefetcher;
+  for (const std::string_view key : keys) prefetcher.add_key(*this, key, /*is_read=*/true);
+  prefetcher.prefetch_all_keys();
 }
 
 std::optional<std::string_view> ShardRows::find_row(std::string_view key) {
@@ -316,10 +282,55 @@ std::optional<storage::PrefixState> ShardRows::load_prefix(std::string_view pref
   return end == ScanEnd::EndOfRange ? storage::PrefixState::Empty : storage::PrefixState::Unknown;
 }
 
+inline bool ShardRows::try_read_packed_rows(const storage::PackedRange& range,
+                                            PackedReader& reader) {
+  const SliceList& slices = slices_[RowFamily::Packed];
+  if (is_damaged_ || slices.empty()) return false;
+  PackedKeyBounds bounds = load_packed_bounds(range);
+  const PackedKeyBytes start_key(bounds.start.prefix, bounds.start.suffix);
+  const size_t slice_index = find_slice(slices, start_key.view());
+  Slice& slice = *slices[slice_index];
+  OpenSlice* const open = slice.open.get();
+  if (open == nullptr || bounds.start < open->packed_bounds.start) return false;
+  const bool is_clipped = open->packed_bounds.end < bounds.end;
+  if (is_clipped) bounds.end = open->packed_bounds.end;
+  if (bounds.is_empty()) return false;
+  core_.record_slice_read(slice);
+
+  const uint32_t first_page = open->find_page(start_key.view());
+  for (uint32_t page = first_page;; ++page) {
+    const char* const base_page = open->pages->peek_page(page);
+    if (base_page == nullptr && (page > first_page + 1 || open->index.needs_base_page(page))) {
+      return false;
+    }
+    const size_t previous_count = reader.get_remaining_count();
+    if (!open->index.read_packed_rows(page, base_page, bounds, reader)) return false;
+    open->pages->record_access(page);
+    // Few deltas cause a fold only of an empty page, and the page's count is another cache miss.
+    if (const size_t delta_count = reader.take_merged_delta_count();
+        delta_count >= min_later_fold_delta_count ||
+        reader.get_remaining_count() == previous_count) {
+      record_merge_work(slice, page, base_page, delta_count);
+    }
+    if (reader.get_remaining_count() == 0) return true;
+    if (reader.has_passed_prefix() || page + 1 == open->table.get_page_count() ||
+        !(round_up_to_packed_key(open->table.get_fence(page + 1)) < bounds.end)) {
+      return !is_clipped || slice_index + 1 == slices.size();
+    }
+    if (open->index.is_known_empty(page + 1)) return false;
+    open->pages->prefetch_directory(page + 1);
+  }
+}
+
 std::optional<size_t> ShardRows::read_rows(const storage::PackedRange& range, KeyOrder order,
                                            size_t limit, ByteBuffer& output) {
   if (limit == 0) return 0;
   const size_t previous_size = output.size();
+  if (order == KeyOrder::Ascending && has_packed_keys(range)) [[likely]] {
+    PackedReader reader(limit, output);
+    if (try_read_packed_rows(range, reader)) return limit - reader.get_remaining_count();
+    output.resize(previous_size);
+  }
   SuffixWriter writer(range.prefix.size(), limit, output);
   if (scan_rows(RowFamily::Packed, PackedBounds(range).get_bounds(), order, writer) ==
       ScanEnd::Missed) {
@@ -352,7 +363,7 @@ inline ScanEnd ShardRows::scan_span(const PageSpan& span, KeyOrder order, RowSin
     }
     if (step > 1 && *base_page == nullptr) span.slice.skipped_work += folded_page_work;
     const auto result = open.index.scan_page(page, *base_page, span.bounds, order, sink);
-    record_merge_work(span, page, *base_page, result.merged_delta_count);
+    record_merge_work(span.slice, page, *base_page, result.merged_delta_count);
     if (!result.is_complete) return ScanEnd::EndedBySink;
   }
   return ScanEnd::EndOfRange;
@@ -363,14 +374,14 @@ std::optional<uint32_t> ShardRows::count_page_rows(const PageSpan& span, uint32_
   const std::optional<const char*> base_page = find_base_page(span.open, page);
   if (!base_page) return std::nullopt;
   const DeltaIndex::PageCount count = span.open.index.count_rows(page, *base_page, span.bounds);
-  record_merge_work(span, page, *base_page, count.merged_delta_count);
+  record_merge_work(span.slice, page, *base_page, count.merged_delta_count);
   return count.row_count;
 }
 
-inline void ShardRows::record_merge_work(const PageSpan& span, uint32_t page, const char* base_page,
+inline void ShardRows::record_merge_work(Slice& slice, uint32_t page, const char* base_page,
                                          size_t delta_count) {
   if (delta_count == 0) return;
-  DeltaIndex& index = span.open.index;
+  DeltaIndex& index = slice.open->index;
   // A page without remaining rows is folded at once, so that later scans skip it. Deletions of
   // absent keys lower its estimated count too.
   if (index.get_row_count(page) > 0 || index.resolve_row_count(page, base_page).row_count > 0) {
@@ -381,14 +392,14 @@ inline void ShardRows::record_merge_work(const PageSpan& span, uint32_t page, co
     merge_work_ += delta_count;
     // A fold copies values, which a read only points to.
     if (merge_work_ < max_merge_work ||
-        (span.slice.family == RowFamily::General && !index.has_leaves(page))) {
+        (slice.family == RowFamily::General && !index.has_leaves(page))) {
       return;
     }
     merge_work_ = 0;
   }
   const size_t previous_bytes = index.get_delta_memory_bytes();
   index.fold_page(page, base_page);
-  span.open.pages->erase_page(page);
+  slice.open->pages->erase_page(page);
   ++core_.metrics.folded_page_count;
   core_.record_growth(std::max(index.get_delta_memory_bytes(), previous_bytes) - previous_bytes);
 }
@@ -475,7 +486,7 @@ ScanEnd ShardRows::count_span(const PageSpan& span, CountMode mode, CountCursor&
       --resolve_budget;
       const char* const base_page = span.open.pages->peek_page(page);
       const DeltaIndex::PageCount resolved = index.resolve_row_count(page, base_page);
-      record_merge_work(span, page, base_page, resolved.merged_delta_count);
+      record_merge_work(span.slice, page, base_page, resolved.merged_delta_count);
       count = resolved.row_count;
     }
     if (!count) {

@@ -98,18 +98,8 @@ class ShardRows final : public storage::RowReader {
   // It is one of about `sample_count` samples. With fewer than 4, it reads no page.
   std::optional<std::string> find_median_key(uint64_t sample_count = 64);
 
-  // A key that a read is about to start at, or that a batch is about to change.
-  struct KeyHint {
-    const ShardRows* shard;
-    RowFamily family;
-    bool is_read;
-    std::string_view key;  // For a range of packed rows, its prefix suffices.
-  };
-  // Takes a key of the size of a packed key, or of its prefix, to be of the packed family.
-  KeyHint create_hint(std::string_view key, bool is_read) const;
-  // Loads what those operations need into the processor's cache. One operation makes five dependent
-  // cache misses, and this overlaps those of several. It changes nothing and starts no disk read.
-  static void prefetch_keys(std::span<const KeyHint> hints);
+  // Starts to load the members that each read uses into the processor's cache.
+  void prefetch_read_state() const { prefetch_range(this, &id_); }
 
   // Returns whether a read of this shard has missed since the previous call.
   bool take_miss() { return std::exchange(has_missed_, false); }
@@ -152,14 +142,16 @@ class ShardRows final : public storage::RowReader {
   // Takes the slices of `other`, whose range is adjacent.
   void absorb_shard(ShardRows& other);
 
+  // Returns false if the read needs scan_rows(): for a load, for a second slice, for rows of
+  // another shape, or to skip empty pages.
+  bool try_read_packed_rows(const storage::PackedRange& range, PackedReader& reader);
   // Stops unless `visit` returns EndOfRange.
   ScanEnd visit_spans(RowFamily family, const KeyBounds& bounds, KeyOrder order, auto visit);
   ScanEnd scan_span(const PageSpan& span, KeyOrder order, RowSink& sink);
   void request_scan_pages(const PageSpan& span, uint32_t page, KeyOrder order, size_t row_count);
   // For the rows of `page` within the bounds of `span`. Returns nullopt if the page is missing.
   std::optional<uint32_t> count_page_rows(const PageSpan& span, uint32_t page);
-  void record_merge_work(const PageSpan& span, uint32_t page, const char* base_page,
-                         size_t delta_count);
+  void record_merge_work(Slice& slice, uint32_t page, const char* base_page, size_t delta_count);
   std::optional<uint64_t> count_range(RowFamily family, const KeyBounds& bounds, CountMode mode,
                                       CountCursor& cursor);
   ScanEnd count_span(const PageSpan& span, CountMode mode, CountCursor& cursor,

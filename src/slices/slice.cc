@@ -60,6 +60,8 @@ const SliceImage& Slice::capture_image() {
 void Slice::attach_open_slice(std::shared_ptr<OpenSlice> open_slice) {
   open = std::move(open_slice);
   open->slice = this;
+  open->packed_bounds = {round_up_to_packed_key(image.range.start),
+                         round_up_to_packed_key(image.range.end)};
 }
 
 std::pair<std::shared_ptr<Slice>, std::shared_ptr<Slice>> Slice::split_at(std::string_view key,

@@ -49,7 +49,8 @@ struct OpenSlice {
   DeltaIndex index;
   const std::unique_ptr<CachedPages> pages;
   const std::shared_ptr<const BaseFile> base;
-  Slice* slice = nullptr;  // Its only owner.
+  Slice* slice = nullptr;           // Its only owner.
+  PackedKeyBounds packed_bounds{};  // The packed keys in the range of `slice`.
 };
 
 // How far the prefetch of a leader's slice has come. All slices finish one stage before the next.
@@ -65,6 +66,8 @@ struct Slice {
   KeyBounds get_bounds() const { return image.get_bounds(); }
   bool is_retired() const { return shard == nullptr; }
   void retire();
+  // Starts to load the members that find_slice() and a read use into the processor's cache.
+  void prefetch_read_state() const { prefetch_range(this, &image.range.end); }
 
   void append_delta(const Delta& delta);
   // Seals `open_chunk`, so that the result includes every delta.

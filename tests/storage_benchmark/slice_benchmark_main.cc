@@ -8,6 +8,7 @@
 #include "base/mix_bits.h"
 #include "runtime/system_runtime.h"
 #include "runtime/temporary_directory.h"
+#include "slices/key_prefetcher.h"
 #include "slices/slice_store.h"
 #include "storage_benchmark/benchmark_support.h"
 #include "storage_benchmark/slice_workload.h"
@@ -194,14 +195,14 @@ void Benchmark::run_read(const Step& step) {
 
 void Benchmark::prefetch_steps(std::span<const Step> steps) {
   if (options_.omits_hints) return;
-  absl::InlinedVector<ShardRows::KeyHint, hinted_step_count> hints;
+  KeyPrefetcher prefetcher;
   for (const Step& step : steps) {
     if (step.shard_index >= shards_per_reactor) continue;
     const bool is_read = step.kind != Step::Kind::Put && step.kind != Step::Kind::Deletion;
-    hints.push_back({shards_[step.shard_index], RowFamily::Packed, is_read,
-                     is_read ? step.row.get_prefix() : step.row.get_key()});
+    prefetcher.add_key(*shards_[step.shard_index],
+                       is_read ? step.row.get_prefix() : step.row.get_key(), is_read);
   }
-  ShardRows::prefetch_keys(hints);
+  prefetcher.prefetch_all_keys();
 }
 
 // Leaders apply once in each iteration, and followers once in about 50 ms of the real benchmark.
@@ -525,7 +526,7 @@ int main(int argument_count, char** arguments) {
                                           {"dense", IdScheme::Dense},
                                           {"time", IdScheme::TimeOrdered}}));
   application.add_flag("--stable-skew", options.has_stable_skew, "The hot keys do not rotate");
-  application.add_flag("--no-hints", options.omits_hints, "Does not call prefetch_keys()");
+  application.add_flag("--no-hints", options.omits_hints, "Uses no KeyPrefetcher");
   application.add_option("--delta-ratio", options.delta_ratio)->check(CLI::Range(0.001, 1.0));
   application.add_option("--warmup", options.warmup_millions, "Millions of operations");
   application.add_option("--operations", options.operation_millions, "Millions of operations")

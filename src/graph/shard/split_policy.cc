@@ -8,7 +8,7 @@ namespace {
 constexpr Duration split_delay = 10ms;
 constexpr Duration split_retry_interval = 200ms;
 // About this many insertions are sampled while a list grows to GraphOptions::split_link_count.
-constexpr uint32_t samples_per_sub_partition = 4096;
+constexpr uint32_t samples_per_sub_partition = 1024;
 constexpr size_t max_unspread_split_multiple = 8;
 
 }  // namespace

@@ -35,7 +35,7 @@ class RaftTransport {
   // One for each reactor of a node. Their number is known from that node's last message.
   absl::flat_hash_map<NodeId, std::vector<ByteBuffer>> batches_;
   std::vector<rpc::Address> pending_destinations_;
-  std::array<RaftEnvelope, 16> received_envelopes_;
+  std::array<RaftEnvelope, 32> received_envelopes_;
 };
 
 }  // namespace hivegraph::kv

@@ -2,7 +2,7 @@
 
 #include "base/containers.h"
 #include "kv/rebalancing/leader.h"
-#include "kv/replica/row_prefetcher.h"
+#include "slices/key_prefetcher.h"
 
 namespace hivegraph::kv {
 namespace {
@@ -22,7 +22,8 @@ ReadConfirmer::ReadConfirmer(StoreContext& context, Callback<const ReceivedReque
 }
 
 void ReadConfirmer::add_witness(Replica& replica, rpc::Address source, uint64_t vote_epoch) {
-  const Group new_group{&replica, replica.get_leader(), &replica.get_state_machine(), source.node};
+  const Group new_group{&replica, replica.get_leader(), &replica.get_state_machine(),
+                        replica.find_rows(), source.node};
   Group& group = groups_.try_emplace(replica.get_name().shard, new_group).first->second;
   group.witness_epochs[group.first_witness == source.node ? 0 : 1] = vote_epoch;
 }
@@ -74,22 +75,23 @@ bool ReadConfirmer::confirm_read(const ReceivedRequest& received, uint64_t vote_
 
 void ReadConfirmer::execute_reads() {
   confirmed_reads_.visit_request_groups([&](std::span<ReceivedRequest> requests) {
+    slices::KeyPrefetcher prefetcher;
     for (const ReceivedRequest& received : requests) {
       if (const Group* group = find_group(received.shard)) {
+        prefetcher.add_key(*group->rows, received.request.key, /*is_read=*/true);
         group->replica->prefetch_read_state();
         group->leader->prefetch_read_state();
         prefetch_state_machine(*group->machine);
       }
     }
-    RowPrefetcher prefetcher;
+    prefetcher.start_pipeline();
     for (const ReceivedRequest& received : requests) {
       if (const Group* group = find_group(received.shard)) {
         group->machine->prefetch_read(received.request);
-        prefetcher.add_key(*group->replica->find_rows(), received.request.key);
       }
     }
-    prefetcher.flush_keys();
     for (ReceivedRequest& received : requests) {
+      prefetcher.advance_pipeline();
       const Group* group = find_group(received.shard);
       if (!group || !group->leader->execute_confirmed_read(received)) on_unconfirmed_(received);
     }

@@ -6,6 +6,7 @@
 
 #include "kv/replica/request_queue.h"
 #include "kv/replica/store_context.h"
+#include "slices/shard_rows.h"
 
 namespace hivegraph::kv {
 
@@ -41,6 +42,7 @@ class ReadConfirmer {
     Replica* replica = nullptr;
     Leader* leader = nullptr;
     const StateMachine* machine = nullptr;
+    const slices::ShardRows* rows = nullptr;
     NodeId first_witness{};
     std::array<uint64_t, 2> witness_epochs{};
   };

@@ -1,7 +1,7 @@
 #include "kv/replica/read_pipeline.h"
 
 #include "kv/replica/replica.h"
-#include "kv/replica/row_prefetcher.h"
+#include "slices/key_prefetcher.h"
 
 namespace hivegraph::kv {
 namespace {
@@ -52,11 +52,12 @@ void ReadPipeline::execute_reads(raft::Index applied_index, NodeId follower) {
 
 void ReadPipeline::execute_batch(const Batch& batch, NodeId follower) {
   batch.reads.visit_request_groups([&](std::span<ReceivedRequest> requests) {
-    RowPrefetcher prefetcher;
+    slices::KeyPrefetcher prefetcher;
     for (const ReceivedRequest& received : requests)
-      prefetcher.add_key(rows_, received.request.key);
-    prefetcher.flush_keys();
+      prefetcher.add_key(rows_, received.request.key, /*is_read=*/true);
+    prefetcher.start_pipeline();
     for (ReceivedRequest& received : requests) {
+      prefetcher.advance_pipeline();
       received.request.responder.trace.end_stage(trace::Stage::Confirmation,
                                                  context_.reactor.get_time(), follower);
       execute_read(received);

@@ -154,6 +154,7 @@ class Replica final : public Shard, private EntryApplier::Owner {
   void prefetch_raft_state() const {
     prefetch_range(this, &raft_);
     raft_.prefetch_common_state();
+    __builtin_prefetch(&applier_);
   }
   void prefetch_applier_state() const { prefetch_range(&applier_, &watched_nodes_); }
   void prefetch_leader_state() const;

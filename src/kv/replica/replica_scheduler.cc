@@ -6,7 +6,7 @@
 namespace hivegraph::kv {
 namespace {
 
-constexpr size_t group_size = 16;
+constexpr size_t group_size = 32;
 constexpr size_t max_entries_per_replica = 32;
 // The state machine overlaps the cache misses within a larger entry by itself.
 constexpr size_t max_small_entry_size_bytes = kibibyte;
@@ -28,15 +28,19 @@ raft::Index get_last_prefetched_index(Replica& replica) {
 }  // namespace
 
 void prefetch_receivers(const ReplicaSet& replicas, std::span<const RaftEnvelope> envelopes) {
-  boost::container::small_vector<const raft::Raft*, group_size> followers;
+  boost::container::small_vector<std::pair<const raft::Raft*, const raft::Message*>, group_size>
+      receivers;
   for (const RaftEnvelope& envelope : envelopes) {
     Replica* replica = replicas.find_replica(envelope.shard);
     if (!replica) continue;
     replica->prefetch_raft_state();
     if (!envelope.message.is_request()) replica->get_raft().prefetch_leader_state();
-    if (!envelope.message.entries.empty()) followers.push_back(&replica->get_raft());
+    receivers.emplace_back(&replica->get_raft(), &envelope.message);
   }
-  for (const raft::Raft* raft : followers) raft->prefetch_entry(raft->get_last_index() + 1);
+  for (const auto& [raft, message] : receivers) {
+    raft->prefetch_entry(message->is_request() ? raft->get_last_index() + 1
+                                               : message->durable_index);
+  }
 }
 
 void ReplicaScheduler::schedule_replica(ShardId shard) {
@@ -88,6 +92,9 @@ void ReplicaScheduler::prefetch_replicas(std::span<const ShardId> shards) {
     Replica* replica = replicas_.find_replica(shard);
     if (!replica || replica->can_postpone_apply()) continue;
     replicas.push_back(replica);
+    if (replica->get_leader()) {
+      replica->get_raft().prefetch_entry(replica->get_raft().get_last_index() + 1);
+    }
     replica->prefetch_applier_state();
     replica->prefetch_leader_state();
   }
@@ -122,10 +129,12 @@ void ReplicaScheduler::prefetch_replicas(std::span<const ShardId> shards) {
     // Only a leader indexes its deltas by page.
     const bool has_index = entry.replica->get_leader() != nullptr;
     entry.replica->get_state_machine().prefetch_commands(
-        commands_, has_index ? &prefetcher_.get_keys() : nullptr);
-    if (has_index) prefetcher_.assign_keys(*entry.replica->find_rows(), /*is_read=*/false);
+        commands_, has_index ? &row_keys_.get_keys() : nullptr);
+    if (has_index) row_keys_.assign_keys(*entry.replica->find_rows(), /*is_read=*/false);
   }
-  prefetcher_.flush_keys();
+  slices::KeyPrefetcher prefetcher;
+  row_keys_.move_keys_to(prefetcher);
+  prefetcher.prefetch_all_keys();
 }
 
 }  // namespace hivegraph::kv

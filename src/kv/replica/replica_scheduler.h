@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "kv/replica/replica_set.h"
-#include "kv/replica/row_prefetcher.h"
+#include "kv/replica/row_key_buffer.h"
 
 namespace hivegraph::kv {
 
@@ -46,7 +46,7 @@ class ReplicaScheduler {
   // Reused by prefetch_replicas().
   std::vector<DueEntry> due_entries_;
   std::vector<std::string_view> commands_;
-  BufferedRowPrefetcher prefetcher_;
+  RowKeyBuffer row_keys_;
 };
 
 }  // namespace hivegraph::kv

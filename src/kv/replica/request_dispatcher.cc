@@ -77,11 +77,16 @@ void RequestDispatcher::dispatch_queued_writes() {
       Replica* replica = replicas_.find_replica(received.shard);
       if (!replica || !replica->get_leader() || !replica->get_leader()->get_server()) continue;
       replica->get_leader()->get_server()->prefetch_command_buffer();
-      replica->get_state_machine().prefetch_write(received.request, prefetcher_.get_keys());
-      prefetcher_.assign_keys(*replica->find_rows(), /*is_read=*/true);
+      replica->get_state_machine().prefetch_write(received.request, row_keys_.get_keys());
+      row_keys_.assign_keys(*replica->find_rows(), /*is_read=*/true);
     }
-    prefetcher_.flush_keys();
-    for (const ReceivedRequest& received : requests) dispatch_request(received);
+    slices::KeyPrefetcher prefetcher;
+    row_keys_.move_keys_to(prefetcher);
+    prefetcher.start_pipeline();
+    for (const ReceivedRequest& received : requests) {
+      prefetcher.advance_pipeline();
+      dispatch_request(received);
+    }
     on_writes_dispatched_();
   });
   queued_writes_.clear();

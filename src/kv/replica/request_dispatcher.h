@@ -1,7 +1,7 @@
 #pragma once
 
 #include "kv/replica/replica_set.h"
-#include "kv/replica/row_prefetcher.h"
+#include "kv/replica/row_key_buffer.h"
 #include "kv/replica/suspension_detector.h"
 
 namespace hivegraph::kv {
@@ -32,7 +32,7 @@ class RequestDispatcher {
   ReadConfirmer read_confirmer_;
   // Small writes of this iteration, so that the cache misses of their leaders overlap.
   RequestQueue queued_writes_;
-  BufferedRowPrefetcher prefetcher_;
+  RowKeyBuffer row_keys_;
   SuspensionDetector suspension_detector_;
   RequestQueue deferred_requests_;  // Until `suspension_detector_` has decided.
 };

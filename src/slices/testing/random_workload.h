@@ -5,6 +5,7 @@
 #include <map>
 #include <random>
 
+#include "slices/key_prefetcher.h"
 #include "slices/testing/test_node.h"
 
 namespace hivegraph::slices::testing {
@@ -199,9 +200,12 @@ class RandomWorkload {
     const RowMap& map = shard.rows[RowFamily::Packed];
     const std::string end_key = prefix + last + '\0';
     const std::string hinted_key = draw_bound(shard);
-    ShardRows::prefetch_keys(
-        {{{&rows, RowFamily::Packed, true, prefix},
-          {&rows, row_families[draw_below(2)], draw_below(2) == 0, hinted_key}}});
+    const bool uses_pipeline = draw_below(2) == 0;
+    KeyPrefetcher prefetcher;
+    prefetcher.add_key(rows, prefix, /*is_read=*/true);
+    prefetcher.add_key(rows, hinted_key, /*is_read=*/draw_below(2) == 0);
+    uses_pipeline ? prefetcher.start_pipeline() : prefetcher.prefetch_all_keys();
+    prefetcher.advance_pipeline();
     // Repeated reads make the store fold pages.
     for (uint64_t count = 1 + draw_below(6); count > 0; --count) {
       const auto order = static_cast<KeyOrder>(draw_below(2));
