@@ -63,7 +63,7 @@ void KeyValueService::write_value(const KeyValueWrite& write, const WriteOptions
   if (write.operation < KeyValueOperation::Delete) {
     if (absl::Status status = router_.check_disk_space(key); !status.ok()) return on_done(status);
   }
-  const auto& [deadline, origin] = write_options;
+  const auto& [deadline, origin, callback_object] = write_options;
   const MonotonicTime now = reactor_.get_time();
   const RequestOptions options{.kind = RequestKind::Write,
                                .deadline = deadline.get_time(now, endpoint_)};

@@ -17,7 +17,8 @@ struct WriteOptions {
   // NOLINTEND(google-explicit-constructor)
 
   WriteDeadline deadline;
-  std::string_view origin;  // Names the writer in the change stream.
+  std::string_view origin;                // Names the writer in the change stream.
+  const void* callback_object = nullptr;  // Prefetched before the callback of an edge write runs.
 };
 
 }  // namespace hivegraph::kv

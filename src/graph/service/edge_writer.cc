@@ -49,7 +49,7 @@ EdgeWriter::EdgeWriter(ReactorContext& context)
 void EdgeWriter::write_edges(const WriteHeader& header, std::span<const EdgeRecord> records,
                              std::string_view properties, kv::Priority priority,
                              const kv::WriteOptions& write_options, Completion on_done) {
-  const auto& [deadline, origin] = write_options;
+  const auto& [deadline, origin, callback_object] = write_options;
   Operation& operation = *operations_.acquire();
   operation.header = header;
   if (!origin.empty()) {
@@ -63,6 +63,7 @@ void EdgeWriter::write_edges(const WriteHeader& header, std::span<const EdgeReco
   operation.options = {kv::RequestKind::Write, priority,
                        deadline.get_time(operation.start_time, context_.endpoint)};
   operation.on_done = std::move(on_done);
+  operation.callback_object = callback_object;
   const absl::Status refusal = operation.options.deadline <= operation.start_time
                                    ? absl::UnavailableError("the deadline of the write has passed")
                                    : check_disk_space(context_.router, header, records);
@@ -113,7 +114,7 @@ void EdgeWriter::send_request(Operation& operation, std::span<const EdgeRecord> 
   for (const EdgeRecord& record : records) buffer_.append_value(record);
   buffer_.append({operation.origin.data(), operation.origin.size()});
   buffer_.append(operation.properties);
-  operation.options.callback_objects = {request, &operation};
+  operation.options.callback_objects = {request, &operation, operation.callback_object};
   context_.router.send_request(
       records.front().get_key(operation.header.type, SectionKind::Index).view(), buffer_.view(),
       operation.options, [this, request](const absl::StatusOr<std::string_view>& reply) {

@@ -55,7 +55,8 @@ class EdgeWriter {
     MonotonicTime start_time;
     Duration lifetime{};  // Of each request ID.
     Completion on_done;
-    bool was_uncertain = false;  // Round::is_uncertain of the previous round.
+    const void* callback_object = nullptr;  // See kv::WriteOptions.
+    bool was_uncertain = false;             // Round::is_uncertain of the previous round.
     Round round;
     Records remaining;
     uint64_t changed_count = 0;

@@ -14,7 +14,7 @@ void PageReader::read_page(const PageRequest& request, MonotonicTime deadline,
   const SpanHint& hint = get_span_hint(operation.request);
   if (hint.list == request.list && hint.part_starts.size() > 1 &&
       operation.request.starts_at_list_end()) {
-    operation.next = operation.request.get_start();
+    operation.walk = std::make_unique<Walk>(Walk{.next = operation.request.get_start()});
     walk_parts(operation, hint.part_starts);
     return;
   }
@@ -35,16 +35,15 @@ void PageReader::handle_first_reply(Operation& operation, const ReadReply& reply
     complete_page(operation, links, reply.next);
     return;
   }
-  operation.links = reply.body;
-  operation.part_starts = {operation.request.get_start()};
-  operation.next = reply.next;
+  operation.walk = std::make_unique<Walk>(
+      Walk{std::string(reply.body), reply.next, {operation.request.get_start()}});
   walk_parts(operation, {});
 }
 
 void PageReader::walk_parts(Operation& operation, std::span<const Link> expected_starts) {
   ReadRequest rest = operation.request;
-  rest.range = rest.range.get_remainder(*operation.next, rest.get_order());
-  rest.limit -= LinkSpan(operation.links).size();
+  rest.range = rest.range.get_remainder(*operation.walk->next, rest.get_order());
+  rest.limit -= LinkSpan(operation.walk->links).size();
   walk_list(
       fetcher_, routes_,
       {.request = rest,
@@ -56,9 +55,9 @@ void PageReader::walk_parts(Operation& operation, std::span<const Link> expected
            [this, &operation](const absl::Status& status) {
              if (status.ok()) {
                if (const ReadRequest& request = operation.request; request.starts_at_list_end()) {
-                 get_span_hint(request) = {request.get_list(), operation.part_starts};
+                 get_span_hint(request) = {request.get_list(), operation.walk->part_starts};
                }
-               complete_page(operation, LinkSpan(operation.links), operation.next);
+               complete_page(operation, LinkSpan(operation.walk->links), operation.walk->next);
              } else {
                finish_operation(operation, status);
              }
@@ -68,7 +67,7 @@ void PageReader::walk_parts(Operation& operation, std::span<const Link> expected
 
 bool PageReader::add_links(Operation& operation, const ReadReply& reply,
                            absl::flat_hash_set<VertexId>& neighbors) {
-  const LinkSpan earlier_links(operation.links);
+  const LinkSpan earlier_links(operation.walk->links);
   const size_t missing_count = operation.request.limit - earlier_links.size();
   LinkSpan links(reply.body);
   std::string distinct_links;
@@ -86,13 +85,13 @@ bool PageReader::add_links(Operation& operation, const ReadReply& reply,
     }
     links = LinkSpan(distinct_links);
   }
-  operation.part_starts.push_back(*operation.next);
-  operation.next = reply.next;
+  operation.walk->part_starts.push_back(*operation.walk->next);
+  operation.walk->next = reply.next;
   if (links.size() > missing_count) {
     links = links.slice(links.size() - missing_count, links.size());
-    operation.next = get_next_link(links[0], operation.request.get_order());
+    operation.walk->next = get_next_link(links[0], operation.request.get_order());
   }
-  operation.links.insert(0, links.get_bytes());
+  operation.walk->links.insert(0, links.get_bytes());
   return links.size() < missing_count;
 }
 

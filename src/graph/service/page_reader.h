@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <array>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -25,16 +26,20 @@ class PageReader {
   void read_page(const PageRequest& request, MonotonicTime deadline, ResultCallback<Page> on_done);
 
  private:
-  struct Operation {
-    ReadRequest request;
-    MonotonicTime deadline;
-    ResultCallback<Page> on_done;
-    // For a page that spans sub-partitions.
-    bool with_all_links = false;
+  // The progress of a page that spans sub-partitions.
+  struct Walk {
     std::string links;
     std::optional<Link> next;
     std::vector<Link> part_starts;
   };
+  struct alignas(cache_line_size_bytes) Operation {
+    ResultCallback<Page> on_done;
+    ReadRequest request;
+    MonotonicTime deadline;
+    bool with_all_links = false;
+    std::unique_ptr<Walk> walk;  // Null for most pages.
+  };
+  static_assert(sizeof(Operation) == 2 * cache_line_size_bytes);
 
   // The sub-partitions that the last first page of a list visited, in one order. After a purge of
   // the first links, the next one reads them all at once and so still takes one round trip.
@@ -47,7 +52,7 @@ class PageReader {
     auto& hints = span_hints_[static_cast<size_t>(request.get_order())];
     return hints[hash_vertex(request.vertex) % hints.size()];
   }
-  // Reads the links that `operation` lacks, from `operation.next` on.
+  // Reads the links that `operation` lacks, from `operation.walk->next` on.
   void walk_parts(Operation& operation, std::span<const Link> expected_starts);
   void handle_first_reply(Operation& operation, const ReadReply& reply);
   // Returns whether the page needs more links. `neighbors` is empty until a second reply has links,

@@ -568,7 +568,7 @@ void Coordinator::send_step_request(WriteStep step, IntentSpan intents, Duration
                                       {kv::RequestKind::Write,
                                        kv::Priority::Critical,
                                        context_.common.reactor.get_time() + timeout,
-                                       {request, intents.front()}},
+                                       {request, intents.front(), intents.front()->reply, this}},
                                       std::move(on_reply));
 }
 

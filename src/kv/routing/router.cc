@@ -11,8 +11,11 @@ namespace {
 
 constexpr uint64_t attempt_increment = uint64_t{1} << 24;
 constexpr size_t max_undelivered_size_bytes = 32 * kibibyte;
-constexpr size_t callback_prefetch_distance = 4;
-constexpr size_t callback_prefetch_size_bytes = 4 * cache_line_size_bytes;
+constexpr size_t reply_group_size = 32;
+constexpr size_t callback_prefetch_distance = 3;
+// A new request writes this much of its element, and its reply reads that much.
+constexpr size_t request_prefetch_bytes = 3 * cache_line_size_bytes;
+constexpr size_t reply_prefetch_bytes = 2 * cache_line_size_bytes;
 // With more routes, a lookup misses the CPU cache, so a request is sent only after the next few.
 constexpr size_t max_cached_route_count = 64;
 constexpr size_t route_prefetch_distance = 3;
@@ -110,9 +113,11 @@ Router::PendingRequest& Router::add_request(std::string_view key, std::string_vi
   PendingRequest& request = requests_[free_indexes_.back()];
   tracer_.start_request(free_indexes_.back());
   free_indexes_.pop_back();
-  prefetch_free_object(free_indexes_, [this](uint32_t index) { return &requests_[index]; });
+  prefetch_free_object(
+      free_indexes_, [this](uint32_t index) { return &requests_[index]; }, request_prefetch_bytes);
   request.on_response = std::move(on_response);
   request.key_and_payload.resize(key.size() + payload.size());
+  request.is_large = request.key_and_payload.size() > inline_request_size_bytes;
   store_bytes(store_bytes(request.key_and_payload.data(), key), payload);
   request.options = options;
   request.start_time = reactor_.get_time();
@@ -402,7 +407,7 @@ void Router::complete_request(PendingRequest& request,
   ResponseCallback on_response = std::exchange(request.on_response, nullptr);
   request.attempt_id += attempt_increment;
   request.node = NodeId{};
-  request.key_and_payload.clear();
+  if (request.is_large) request.key_and_payload.clear();
   free_indexes_.push_back(static_cast<uint32_t>(request.attempt_id % attempt_increment));
   const trace::ResponseScope scope(trace);
   on_response(response);
@@ -453,28 +458,44 @@ void Router::schedule_retry(PendingRequest& request) {
 void Router::receive_reply(std::string_view message) {
   if (received_replies_.empty()) reactor_.defer(Phase::Process, [this] { deliver_replies(); });
   received_replies_.append_string(message);
-  const size_t index = ByteReader(message).read_value<uint64_t>() % attempt_increment;
-  if (index < requests_.size()) prefetch_bytes(&requests_[index], 2 * cache_line_size_bytes);
   if (received_replies_.size() > max_undelivered_size_bytes) deliver_replies();
 }
 
 void Router::deliver_replies() {
-  ByteReader upcoming(received_replies_.view());
-  const auto prefetch_next_callback = [&] {
-    if (upcoming.empty()) return;
-    const PendingRequest* request =
-        find_request(ByteReader(upcoming.read_string()).read_value<uint64_t>());
-    if (!request) return;
-    for (const void* object : request->options.callback_objects) {
-      if (object) prefetch_bytes(object, callback_prefetch_size_bytes);
-    }
-  };
-  for (size_t count = 0; count < callback_prefetch_distance; ++count) prefetch_next_callback();
-  for (ByteReader replies(received_replies_.view()); !replies.empty(); prefetch_next_callback()) {
-    deliver_reply(replies.read_string());
+  for (ByteReader input(received_replies_.view()); !input.empty();) {
+    std::array<std::string_view, reply_group_size> replies;
+    size_t count = 0;
+    while (count < replies.size() && !input.empty()) replies[count++] = input.read_string();
+    deliver_reply_group(std::span(replies).first(count));
   }
   received_replies_.clear();
   if (received_replies_.capacity() > 4 * max_undelivered_size_bytes) received_replies_ = {};
+}
+
+void Router::deliver_reply_group(std::span<const std::string_view> replies) {
+  const auto get_attempt_id = [](std::string_view reply) {
+    return ByteReader(reply).read_value<uint64_t>();
+  };
+  for (const std::string_view reply : replies) {
+    const size_t index = get_attempt_id(reply) % attempt_increment;
+    if (index >= tickets_.size()) continue;
+    prefetch_bytes(&requests_[index], reply_prefetch_bytes);
+    __builtin_prefetch(&tickets_[index]);
+  }
+  for (const std::string_view reply : replies) {
+    if (const PendingRequest* request = find_request(get_attempt_id(reply))) {
+      request->options.callback_objects.prefetch_first_lines();
+    }
+  }
+  for (size_t index = 0, prefetched_count = 0; index < replies.size(); ++index) {
+    for (; prefetched_count < std::min(index + callback_prefetch_distance, replies.size());
+         ++prefetched_count) {
+      if (const PendingRequest* request = find_request(get_attempt_id(replies[prefetched_count]))) {
+        request->options.callback_objects.prefetch_objects();
+      }
+    }
+    deliver_reply(replies[index]);
+  }
 }
 
 void Router::deliver_reply(std::string_view message) {

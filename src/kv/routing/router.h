@@ -5,12 +5,14 @@
 #include <array>
 #include <functional>
 #include <memory>
+#include <span>
 #include <string_view>
 #include <vector>
 
 #include "base/inlined_queue.h"
 #include "base/prefetch.h"
 #include "kv/request.h"
+#include "kv/routing/callback_objects.h"
 #include "kv/routing/destination_limiter.h"
 #include "kv/routing/epoch_prober.h"
 #include "kv/routing/leader_finder.h"
@@ -21,9 +23,6 @@
 #include "trace/attempt_tracer.h"
 
 namespace hivegraph::kv {
-
-// Objects that a response callback uses, or null. Their first cache lines are prefetched for it.
-using CallbackObjects = std::array<const void*, 2>;
 
 struct RequestOptions {
   RequestKind kind = RequestKind::Read;
@@ -96,7 +95,8 @@ class Router {
   size_t get_pending_request_count() const { return requests_.size() - free_indexes_.size(); }
 
  private:
-  static constexpr size_t inline_request_size_bytes = 80;
+  // It holds each step of an edge write. A read uses only the first cache line of these bytes.
+  static constexpr size_t inline_request_size_bytes = 184;
 
   struct alignas(cache_line_size_bytes) PendingRequest {
     ResponseCallback on_response;  // Null if the element is free.
@@ -112,6 +112,7 @@ class Router {
     bool has_ticket = false;  // The reply of the current attempt counts only once that is verified.
     bool is_abandoned = false;  // Its caller has had an error; see abandon_old_reads().
     bool may_use_grid = true;   // False once a proxy of the grid has failed it.
+    bool is_large = false;      // `key_and_payload` has an allocation.
     // Last, because a reply does not need it.
     absl::InlinedVector<char, inline_request_size_bytes> key_and_payload;
 
@@ -121,7 +122,7 @@ class Router {
       return options.kind == RequestKind::Write && has_unanswered_attempt;
     }
   };
-  static_assert(sizeof(PendingRequest) == 3 * cache_line_size_bytes);
+  static_assert(sizeof(PendingRequest) == 5 * cache_line_size_bytes);
 
   PendingRequest& add_request(std::string_view key, std::string_view payload,
                               const RequestOptions& options, ResponseCallback on_response);
@@ -147,6 +148,7 @@ class Router {
   void schedule_retry(PendingRequest& request);
   void receive_reply(std::string_view message);
   void deliver_replies();
+  void deliver_reply_group(std::span<const std::string_view> replies);
   void deliver_reply(std::string_view message);
   void release_reply(std::string_view message, uint64_t verified_epoch);
   void receive_redirect(std::string_view message);

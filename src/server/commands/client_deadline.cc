@@ -31,10 +31,14 @@ std::optional<kv::WriteOptions> ClientDeadline::limit_request(Request& request) 
   const WallTime now = reactor.get_wall_time();
   // A later deadline shortens nothing, and could overflow a WallTime.
   const uint64_t max_time_ms = (now + 24h).time_since_epoch() / 1ms;
-  if (unix_time_ms_ > max_time_ms) return kv::WriteOptions(request.get_write_deadline(), origin);
+  const auto create_options = [&](MonotonicTime deadline) {
+    kv::WriteOptions options(request.get_write_deadline(deadline), origin);
+    options.callback_object = &request;
+    return options;
+  };
+  if (unix_time_ms_ > max_time_ms) return create_options(MonotonicTime::max());
   const Duration remaining = WallTime(std::chrono::milliseconds(unix_time_ms_)) - now;
-  if (remaining > 0s)
-    return kv::WriteOptions(request.get_write_deadline(reactor.get_time() + remaining), origin);
+  if (remaining > 0s) return create_options(reactor.get_time() + remaining);
   request.fail(ErrorKind::Unavailable, fmt::format("DEADLINE {} has passed", unix_time_ms_));
   return std::nullopt;
 }
