@@ -1,7 +1,7 @@
 // Compares ways to format vertex IDs as RESP bulk strings. See journal/reply-formatting.md.
 //
 //   clang++-19 -std=c++20 -O2 -DFMT_HEADER_ONLY -Isrc experiments/reply_formatting/main.cc
-//     src/server/protocol/neighbor_formatter.cc
+//     src/server/protocol/{,portable_}neighbor_formatter.cc
 #include <fmt/format.h>
 #include <immintrin.h>
 
@@ -117,7 +117,7 @@ int main() {
     fmt::print("{}-bit IDs, median ns per ID:", bit_count);
     measure_formatter("to_chars", format_page<store_with_to_chars>, links);
     measure_formatter("fmt", format_page<store_with_fmt>, links);
-    measure_formatter("swar", store_neighbor_array_portably, links);
+    measure_formatter("portable", store_neighbor_array_portably, links);
     measure_formatter("early_length", format_page<store_with_early_length>, links);
     measure_formatter("sse2", format_page<store_with_sse2>, links);
     measure_formatter("dispatched", store_neighbor_array, links);

@@ -21,6 +21,18 @@ constexpr std::string_view inline_separators = " \t\r";
 // Parses `marker`, a decimal length and CRLF at `offset`, which it advances on success.
 [[gnu::always_inline]] inline ParseOutcome parse_length(std::string_view input, char marker,
                                                         size_t& offset, size_t& length) {
+  // Nearly all lengths have one or two digits, which need no loop.
+  if (constexpr size_t max_short_size_bytes = 5;
+      offset + max_short_size_bytes <= input.size() && input[offset] == marker) [[likely]] {
+    const unsigned first = static_cast<uint8_t>(input[offset + 1] - '0');
+    const unsigned second = static_cast<uint8_t>(input[offset + 2] - '0');
+    const size_t end = offset + (second < 10 ? 3 : 2);
+    if (first < 10 && input[end] == '\r' && input[end + 1] == '\n') [[likely]] {
+      length = second < 10 ? (first * 10) + second : first;
+      offset = end + 2;
+      return ParseOutcome::Complete;
+    }
+  }
   if (offset == input.size()) return ParseOutcome::Incomplete;
   if (input[offset] != marker) return ParseOutcome::Malformed;
   const size_t start = offset + 1;

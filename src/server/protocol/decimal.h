@@ -44,13 +44,16 @@ inline constexpr auto headers = [] {
   return table;
 }();
 
+inline char* store_header(char* output, size_t digit_count) {
+  store_value(output, headers[digit_count]);
+  return output + (digit_count < 10 ? 4 : 5);
+}
+
 // Stores the header and the most significant group, without leading zeros.
 inline char* store_leading_group(char* output, uint64_t group, size_t following_digit_count) {
   const uint64_t digits = split_digits(group);
   const auto zero_count = static_cast<size_t>(std::countr_zero(digits | (uint64_t{1} << 56))) / 8;
-  const size_t digit_count = following_digit_count + 8 - zero_count;
-  store_value(output, headers[digit_count]);
-  output += digit_count < 10 ? 4 : 5;
+  output = store_header(output, following_digit_count + 8 - zero_count);
   return store_value(output, (digits | ascii_zeros) >> (8 * zero_count)) - zero_count;
 }
 

@@ -1,19 +1,11 @@
 #include "server/protocol/neighbor_formatter.h"
 
-#include <charconv>
-
 #ifdef __x86_64__
 #include <immintrin.h>
 #endif
 
 namespace hivegraph::server {
 namespace {
-
-// Omits the line end.
-char* store_array_length(char* output, size_t element_count) {
-  *output = '*';
-  return std::to_chars(output + 1, output + max_bulk_decimal_size_bytes, element_count).ptr;
-}
 
 #ifdef __x86_64__
 
@@ -192,25 +184,6 @@ char* store_array_with_avx512(char* output, graph::LinkSpan links) {
 #endif
 
 }  // namespace
-
-char* store_neighbor_array_portably(char* output, graph::LinkSpan links) {
-  output = store_line_end(store_array_length(output, links.size()));
-  for (size_t index = links.size(); index-- > 0;) {
-    output = store_bulk_decimal(output, format_as(links[index].neighbor));
-  }
-  return output;
-}
-
-char* store_link_array_portably(char* output, graph::LinkSpan links) {
-  output = store_line_end(store_array_length(output, links.size()));
-  for (size_t index = links.size(); index-- > 0;) {
-    output = store_bulk_decimal(store_bytes(output, "*2\r\n"), format_as(links[index].neighbor));
-    output = store_value(output, ':');
-    output = store_line_end(
-        std::to_chars(output, output + max_bulk_decimal_size_bytes, links[index].time_ms).ptr);
-  }
-  return output;
-}
 
 char* store_neighbor_array(char* output, graph::LinkSpan links) {
 #ifdef __x86_64__

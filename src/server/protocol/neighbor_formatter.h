@@ -1,6 +1,8 @@
 // Formats the links of a page as a RESP array. See journal/reply-formatting.md.
 #pragma once
 
+#include <charconv>
+
 #include "graph/types.h"
 #include "server/protocol/decimal.h"
 
@@ -20,6 +22,12 @@ char* store_neighbor_array(char* output, graph::LinkSpan links);
 
 // The same with an array of the neighbor and the time for each link.
 char* store_link_array(char* output, graph::LinkSpan links);
+
+// Omits the line end.
+inline char* store_array_length(char* output, size_t element_count) {
+  *output = '*';
+  return std::to_chars(output + 1, output + max_bulk_decimal_size_bytes, element_count).ptr;
+}
 
 // The implementations for processors without AVX-512 VBMI2.
 char* store_neighbor_array_portably(char* output, graph::LinkSpan links);
