@@ -7,9 +7,11 @@
 #include <algorithm>
 #include <ctime>
 #include <string>
+#include <vector>
 
 #include "runtime/task.h"
 #include "runtime/thread_scheduling.h"
+#include "server/huge_page_extents.h"
 
 // Unit tests and sanitizer builds do not link jemalloc.
 #pragma weak mallctl
@@ -24,12 +26,22 @@ constexpr Duration max_purge_interval = 10s;
 constexpr ssize_t unlimited_decay_ms = -1;
 constexpr size_t purge_step_bytes = 256 * kibibyte;
 constexpr uint64_t purge_step_work_ns = 20'000;
+constexpr Duration idle_release_interval = 2s;
+constexpr size_t memory_per_huge_heap_byte = 4;
+constexpr size_t min_huge_heap_bytes = 24 * mebibyte;
+constexpr size_t max_huge_heap_bytes = 256 * mebibyte;
+// A smaller node needs all of its memory to be returnable.
+constexpr size_t min_huge_heap_node_mib = 384;
 
 // A bulk load frees on the order of 100 MiB a second. A small node has no room for that while a
 // background thread is delayed, so its threads purge their own pages.
 bool defers_purges(size_t memory_mib) { return memory_mib >= 2048; }
 
 Duration get_process_cpu_time() { return std::clock() * (Duration(1s) / CLOCKS_PER_SEC); }
+
+bool was_busy_since(Duration start_cpu_time, Duration elapsed) {
+  return get_process_cpu_time() - start_cpu_time > elapsed / 10;
+}
 
 // NOLINTBEGIN(bugprone-sizeof-expression): the value of an option can be a pointer.
 void set_allocator_option(const std::string& name, auto value) {
@@ -58,14 +70,42 @@ bool purge_in_steps(extent_hooks_t* /*hooks*/, void* address, size_t /*extent_si
   return false;
 }
 
+extent_hooks_t create_hooks(bool purges_in_steps) {
+  extent_hooks_t hooks = *get_allocator_option<extent_hooks_t*>("arena.0.extent_hooks");
+  if (purges_in_steps) hooks.purge_forced = purge_in_steps;
+  return hooks;
+}
+
+// A reactor's arena. It is never destroyed, because its allocations can outlive a runtime.
+struct ReactorArena {
+  ReactorArena(size_t region_bytes, bool purges_in_steps)
+      : extents(region_bytes, create_hooks(purges_in_steps)) {
+    extent_hooks_t* hooks = extents.get_hooks();
+    size_t index_size_bytes = sizeof(index);
+    const int error = mallctl("arenas.create", &index, &index_size_bytes,
+                              static_cast<void*>(&hooks), sizeof(extent_hooks_t*));
+    HIVEGRAPH_CHECK(error == 0, "arenas.create failed with error {}", error);
+  }
+
+  HugePageExtents extents;
+  unsigned index = 0;
+};
+
+// Touching a new huge page can stall a reactor for milliseconds, so a busy node keeps its own.
+Task<> release_idle_arenas(Reactor& reactor, std::vector<ReactorArena*> arenas) {
+  while (true) {
+    const Duration start_cpu_time = get_process_cpu_time();
+    co_await sleep_for(reactor, idle_release_interval);
+    if (was_busy_since(start_cpu_time, idle_release_interval)) continue;
+    for (ReactorArena* arena : arenas) arena->extents.release_unused_pages();
+  }
+}
+
 // jemalloc creates arenas as threads start, so each purge looks for new ones.
 void install_purge_hook() {
-  static extent_hooks_t hooks = [] {
-    extent_hooks_t copy = *get_allocator_option<extent_hooks_t*>("arena.0.extent_hooks");
-    copy.purge_forced = purge_in_steps;
-    return copy;
-  }();
-  const auto arena_count = get_allocator_option<unsigned>("arenas.narenas");
+  static extent_hooks_t hooks = create_hooks(/*purges_in_steps=*/true);
+  // These are the automatic arenas and that of oversize allocations. Each ReactorArena follows.
+  const unsigned arena_count = get_allocator_option<unsigned>("opt.narenas") + 1;
   for (unsigned index = 0; index < arena_count; ++index) {
     // Reading this option fails for an arena that does not exist, which the hook would create.
     const std::string decay_name = fmt::format("arena.{}.dirty_decay_ms", index);
@@ -96,7 +136,7 @@ Task<> decay_periodically(Reactor& reactor) {
   for (Duration interval = busy_decay_interval;;) {
     const Duration start_cpu_time = get_process_cpu_time();
     co_await sleep_for(reactor, interval);
-    const bool is_busy = get_process_cpu_time() - start_cpu_time > interval / 10;
+    const bool is_busy = was_busy_since(start_cpu_time, interval);
     interval = is_busy ? busy_decay_interval : std::min(2 * interval, idle_decay_interval);
     run_on_all_arenas("decay");
   }
@@ -116,6 +156,26 @@ void configure_allocator(size_t memory_mib) {
       defers_purges(memory_mib) ? unlimited_decay_ms : static_cast<ssize_t>(memory_mib / 2);
   set_allocator_option("arenas.dirty_decay_ms", decay_ms);
   set_allocator_option("arena.0.dirty_decay_ms", decay_ms);
+}
+
+void assign_reactor_arenas(Runtime& runtime, size_t memory_mib) {
+  const size_t region_bytes =
+      std::min(memory_mib * mebibyte / runtime.get_reactor_count() / memory_per_huge_heap_byte,
+               max_huge_heap_bytes);
+  if (!can_release_pages() || region_bytes < min_huge_heap_bytes ||
+      memory_mib < min_huge_heap_node_mib)
+    return;
+  // A later runtime has the same reactors.
+  static auto& arenas = *new std::vector<ReactorArena*>();
+  for (size_t index = 0; index < runtime.get_reactor_count(); ++index) {
+    if (index == arenas.size()) {
+      arenas.push_back(new ReactorArena(region_bytes, defers_purges(memory_mib)));
+    }
+    runtime.get_reactor(index).post([arena_index = arenas[index]->index] {
+      set_allocator_option("thread.arena", arena_index);
+    });
+  }
+  spawn_task(release_idle_arenas(runtime.get_reactor(0), arenas));
 }
 
 void start_page_release(Runtime& runtime, size_t memory_mib) {

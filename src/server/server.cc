@@ -65,6 +65,7 @@ class Server {
 
  private:
   absl::Status start() {
+    assign_reactor_arenas(runtime_, options_.memory_mib);
     runtime_.set_reload_handler([this] { spawn_task(reload_credentials()); });
     {
       const ImmediateTerminationScope termination_scope;
