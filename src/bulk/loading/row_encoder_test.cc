@@ -93,7 +93,8 @@ TEST_P(RowEncoderTest, EncodesBothDirectionsOfTheVersionThatSequentialAddsKeep) 
   std::ranges::sort(expected_rows);
   EXPECT_TRUE(rows == expected_rows);
   EXPECT_EQ(result.edge_count, edges.size());
-  EXPECT_NEAR(result.sample.size(), edges.size() / result.sample_interval, 3);
+  EXPECT_NEAR(result.sample.size() * result.sample_interval, edges.size(),
+              3 * result.sample_interval);
 }
 
 INSTANTIATE_TEST_SUITE_P(AllModes, RowEncoderTest,
