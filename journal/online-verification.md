@@ -1,5 +1,7 @@
 # Online verification
 
+The scans of lists that this entry describes were replaced by [digests](verification-by-digests.md). The sums and the probes remain.
+
 ## Problem
 
 `verify` must compare the two directions of a graph that exceeds the client's memory, while writes

@@ -5,13 +5,13 @@
 
 #include <algorithm>
 #include <atomic>
-#include <deque>
 #include <future>
 #include <vector>
 
 #include "base/progress.h"
 #include "bench/model/edge_properties.h"
 #include "bulk/file.h"
+#include "bulk/task_pipeline.h"
 
 namespace hivegraph::bench {
 namespace {
@@ -77,13 +77,13 @@ absl::Status convert_batches(const BatchQueue& queue, size_t thread_count,
     progress.add_count(edges.size());
     return convert(edges);
   };
-  std::deque<std::future<decltype(convert_batch(0))>> results;
-  for (size_t index = 0;; results.pop_front()) {
-    while (results.size() < thread_count && index < queue.get_batch_count()) {
-      results.push_back(std::async(std::launch::async, convert_batch, index++));
+  bulk::TaskPipeline<decltype(convert_batch(0))> results(thread_count);
+  for (size_t index = 0;;) {
+    for (; !results.is_full() && index < queue.get_batch_count(); ++index) {
+      results.add_task([&convert_batch, index] { return convert_batch(index); });
     }
     if (results.empty()) return absl::OkStatus();
-    RETURN_IF_ERROR(consume(results.front().get()));
+    RETURN_IF_ERROR(consume(results.take_result()));
   }
 }
 
@@ -159,7 +159,7 @@ absl::StatusOr<GenerateSummary> load_edges_in_bulk(const GraphModel& model, Clie
     ProgressReporter progress("generate " + type_names[type_index], "edges",
                               queue.get_edge_count());
     return convert_batches(
-        queue, 2 * resources.get_thread_count(), progress,
+        queue, resources.get_thread_count(), progress,
         [&](const std::vector<Edge>& edges) { return encode_edges(edges, has_properties); },
         [&](const ByteBuffer& records) {
           for (ByteReader reader(records.view()); !reader.empty();) {

@@ -1,9 +1,7 @@
 #include "bulk/edge_list/edge_list_file.h"
 
 #include <algorithm>
-#include <deque>
 #include <filesystem>
-#include <future>
 #include <tuple>
 
 #include "bulk/edge_list/column_names.h"
@@ -11,6 +9,7 @@
 #include "bulk/edge_list/layout_detector.h"
 #include "bulk/edge_list/recorded_rows.h"
 #include "bulk/edge_list/rounded_ids.h"
+#include "bulk/task_pipeline.h"
 
 namespace hivegraph::bulk {
 namespace {
@@ -244,19 +243,19 @@ struct EdgeListFile::ParsedBlock {
 };
 
 absl::Status EdgeListFile::read_blocks(BlockReader& reader, EdgeListHandler& handler) const {
-  std::deque<std::future<ParsedBlock>> parsed_blocks;
+  TaskPipeline<ParsedBlock> parsed_blocks(thread_count_);
   ParseState state;
   while (true) {
     absl::StatusOr<TextBlock> block = reader.read_block();
     // The last block needs the state of all others, and a read error follows their rows.
     const bool is_parallel = block.ok() && !block->is_last && thread_count_ > 1;
-    for (; parsed_blocks.size() > (is_parallel ? thread_count_ : 0); parsed_blocks.pop_front()) {
-      RETURN_IF_ERROR(handle_block(parsed_blocks.front().get(), state, handler));
+    while (is_parallel ? parsed_blocks.is_full() : !parsed_blocks.empty()) {
+      RETURN_IF_ERROR(handle_block(parsed_blocks.take_result(), state, handler));
     }
     RETURN_IF_ERROR(block.status());
     if (is_parallel) {
-      parsed_blocks.push_back(
-          std::async(std::launch::async, &EdgeListFile::parse_ahead, this, *std::move(block)));
+      parsed_blocks.add_task(
+          [this, block = *std::move(block)]() mutable { return parse_ahead(std::move(block)); });
       continue;
     }
     const bool is_last = block->is_last;
