@@ -8,8 +8,16 @@
 namespace hivegraph::cluster {
 namespace {
 
+// Leaves room for the peers that repairs and moves add.
+constexpr size_t max_initial_peer_count = max_peer_count * 3 / 4;
+
 // Arranges the nodes in a ring, grouped by failure domain. A shard's followers are at multiples of
 // the largest domain's size from its leader, so a node has few peers at any cluster size.
+//
+// In as many domains as replicas, that alone would divide the nodes into disjoint groups. Two nodes
+// would then take all leaders of a lost one, and send its whole rebuild. Among domains of equal
+// size, the followers are therefore also shifted within their domains, by one of a few distances.
+// Each step and shift permutes the nodes, which keeps the balance exact.
 class LayoutBuilder {
  public:
   LayoutBuilder(std::vector<NodeRecord> nodes, uint32_t replication_factor)
@@ -24,10 +32,14 @@ class LayoutBuilder {
       stride_ = std::max(stride_, ++domain_sizes[node.failure_domain]);
       reactor_count_ += node.reactor_count;
     }
+    if (stride_ * domain_sizes.size() == nodes_.size() && replication_factor > 1) {
+      const size_t peers_per_shift = 2 * size_t{replication_factor - 1};
+      shift_count_ = std::min(stride_ - 1, max_initial_peer_count / peers_per_shift);
+    }
   }
 
   void add_unsplit_key_space(char prefix) {
-    add_shard(kv::get_key_space_range(prefix), unsplit_count_++ % nodes_.size(), stride_);
+    add_shard(kv::get_key_space_range(prefix), unsplit_count_++ % nodes_.size(), stride_, 0);
   }
 
   void add_split_key_space(char prefix, const KeySpacePolicy& policy) {
@@ -42,11 +54,13 @@ class LayoutBuilder {
     auto bound = bounds.begin();
     for (size_t round = 0; round < initial_shards_per_reactor; ++round) {
       // Alternating directions make the shards of a failed reactor fail over to different nodes.
-      const size_t step = round % 2 == 0 ? stride_ : nodes_.size() - stride_;
+      const bool is_forward = round % 2 == 0;
+      const size_t step = is_forward ? stride_ : nodes_.size() - stride_;
       for (size_t leader = 0; leader < nodes_.size(); ++leader) {
         // Consecutive shards have consecutive lanes, and so cover each reactor once.
         for (size_t count = 0; count < nodes_[leader].reactor_count; ++count, ++bound) {
-          add_shard({bound[0], bound[1]}, leader, step);
+          const size_t shift = shift_count_ == 0 ? 0 : 1 + ((count + round) % shift_count_);
+          add_shard({bound[0], bound[1]}, leader, step, is_forward ? shift : stride_ - shift);
         }
       }
     }
@@ -73,11 +87,13 @@ class LayoutBuilder {
     return *best;
   }
 
-  void add_shard(KeyRange range, size_t leader, size_t step) {
+  void add_shard(KeyRange range, size_t leader, size_t step, size_t shift) {
     raft::Configuration configuration{.version = 1};
     std::vector<size_t> members;
     for (uint32_t rank = 0; rank < replication_factor_; ++rank) {
-      const size_t member = choose_member((leader + rank * step) % nodes_.size(), members);
+      const size_t index = (leader + rank * step) % nodes_.size();
+      const size_t shifted_index = index - (index % stride_) + ((index + rank * shift) % stride_);
+      const size_t member = choose_member(shifted_index, members);
       members.push_back(member);
       if (rank > 0) ++follower_counts_[member];
       configuration.last_replica_id = ReplicaId{rank + 1};
@@ -95,6 +111,7 @@ class LayoutBuilder {
   uint32_t replication_factor_;
   std::vector<size_t> follower_counts_;
   size_t stride_ = 0;
+  size_t shift_count_ = 0;  // Zero unless the domains have equal sizes above one.
   size_t reactor_count_ = 0;
   size_t unsplit_count_ = 0;
   std::vector<kv::Route> routes_;

@@ -10,6 +10,9 @@
 namespace hivegraph::cluster {
 
 inline constexpr size_t initial_shards_per_reactor = 2;
+// The nodes with which one node shares shards. Beyond this many, only a node with much less than
+// its share of the replicas gains further ones.
+inline constexpr size_t max_peer_count = 16;
 
 // Returns the shards of a new cluster, each led by its first member. `nodes` must span at least
 // `replication_factor` failure domains.

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <array>
 #include <set>
 
 #include "cluster/shard_operations.h"
@@ -62,10 +63,20 @@ TEST(InitialLayoutTest, BalancesEveryReactorExactlyWithFewPeers) {
         EXPECT_EQ(summary.leader_counts.size(), domain_count * domain_size * 3);
         EXPECT_THAT(summary.leader_counts, Each(Pair(_, 2)));
         EXPECT_THAT(summary.replica_counts, Each(Pair(_, 2 * replication_factor)));
-        EXPECT_THAT(summary.peers,
-                    Each(Pair(_, testing::SizeIs(testing::Lt(2 * replication_factor)))));
+        const size_t max_count = domain_size == 1 ? 2 * (replication_factor - 1) : max_peer_count;
+        EXPECT_THAT(summary.peers, Each(Pair(_, testing::SizeIs(testing::Le(max_count + 1)))));
       }
     }
+  }
+}
+
+TEST(InitialLayoutTest, SpreadsTheShardsOfANodeOverManyPeersInThreeDomains) {
+  for (const auto [domain_size, reactor_count, peer_count] :
+       {std::array<uint32_t, 3>{2, 1, 4}, {2, 2, 4}, {3, 2, 4}, {8, 8, 10}, {100, 8, 12}}) {
+    const LayoutSummary summary =
+        summarize_layout(std::vector<size_t>(3, domain_size), 3, {reactor_count});
+    EXPECT_THAT(summary.peers, Each(Pair(_, testing::SizeIs(peer_count + 1)))) << domain_size;
+    EXPECT_THAT(summary.replica_counts, Each(Pair(_, 6))) << domain_size;
   }
 }
 

@@ -12,8 +12,6 @@
 namespace hivegraph::cluster {
 namespace {
 
-// Beyond this many peers, only a node with much less than its share gains further ones.
-constexpr size_t max_peer_count = 16;
 constexpr double first_voter_tolerance = 0.02;
 // Gains that differ by less than the reciprocal of this are equal, so that other criteria decide.
 constexpr double gain_resolution = 8;
