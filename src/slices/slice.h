@@ -53,7 +53,7 @@ struct OpenSlice {
   PackedKeyBounds packed_bounds{};  // The packed keys in the range of `slice`.
 };
 
-// How far the prefetch of a leader's slice has come. All slices finish one stage before the next.
+// How far the prefetch of a leader's slice has come.
 enum class PrefetchStage : uint8_t { Open, LoadPackedPages, LoadGeneralPages, CountRows, Done };
 
 // The rows of one family in a key range, on a reactor. Its range and base never change: a split or

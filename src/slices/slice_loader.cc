@@ -11,6 +11,16 @@ namespace {
 
 // Each holds the deltas of a slice before the memory budget includes them.
 constexpr size_t max_running_opening_count = 3;
+// A disk serves its queue in order. If it cannot serve all misses of a new leader, each read of an
+// opening or a prefetch waits behind hundreds of loads, although those reads are what ends the
+// misses. So few loads run while it is saturated. A prefetch delays the loads of a fast disk too,
+// but by less than this latency. See journal/faults-at-load.md.
+constexpr size_t min_saturating_load_count = 64;
+constexpr Duration min_saturated_latency = 40ms;
+constexpr uint64_t min_saturated_round_count = 10;
+constexpr Duration min_round_duration = 1ms;
+constexpr Duration saturation_duration = 2s;
+constexpr size_t max_yielding_load_count = 4;
 
 bool is_page_in_range(const Slice& slice, const PageTable& table, uint32_t page) {
   const uint32_t first_page = table.find_page(slice.image.range.start);
@@ -197,12 +207,29 @@ void SliceLoader::request_page(const std::shared_ptr<OpenSlice>& open, uint32_t 
   start_loads();
 }
 
+void SliceLoader::set_prefetching(bool is_prefetching) {
+  is_prefetching_ = is_prefetching;
+  start_loads();
+}
+
+bool SliceLoader::can_start_load() const {
+  const bool is_warming = is_prefetching_ || running_opening_count_ > 0;
+  return running_load_bytes_ < core_.limits.get_load_limit_bytes() &&
+         (!is_warming || count_running_loads() < max_yielding_load_count ||
+          core_.reactor.get_time() >= saturation_end_time_);
+}
+
 void SliceLoader::start_loads() {
-  while (!queued_loads_.empty() && running_load_bytes_ < core_.limits.get_load_limit_bytes()) {
+  while (!queued_loads_.empty() && can_start_load()) {
     PageLoad& load = *queued_loads_.front();
     queued_loads_.pop_front();
     running_load_bytes_ += load.get_size_bytes();
+    if (finish_if_cached(load)) continue;
     ++core_.metrics.loaded_page_count;
+    if (count_running_loads() >= min_saturating_load_count) {
+      load.deep_start_time = core_.reactor.get_time();
+      load.start_round = completion_round_;
+    }
     AsyncReader* const reader = core_.reactor.get_async_reader();
     if (reader == nullptr || load.base->get_descriptor() < 0) {
       read_on_executor(load);
@@ -215,6 +242,17 @@ void SliceLoader::start_loads() {
                                                                   : read_on_executor(load);
                     });
   }
+}
+
+// The prefetch can have read the page while the load was queued.
+bool SliceLoader::finish_if_cached(PageLoad& load) {
+  const std::shared_ptr<OpenSlice> open = load.open.lock();
+  const char* const page = open ? open->pages->peek_page(load.page) : nullptr;
+  if (page == nullptr || load.get_size_bytes() != block_size_bytes) return false;
+  core_.reactor.post([this, &load, bytes = std::string(page, block_size_bytes)] {
+    finish_load(load, std::string_view(bytes));
+  });
+  return true;
 }
 
 void SliceLoader::read_on_executor(PageLoad& load) {
@@ -233,9 +271,23 @@ void SliceLoader::read_on_executor(PageLoad& load) {
       });
 }
 
+// A stall of the reactor delays loads too, but they then end together.
+void SliceLoader::detect_saturation(const PageLoad& load) {
+  const MonotonicTime now = core_.reactor.get_time();
+  if (now >= last_completion_time_ + min_round_duration) {
+    last_completion_time_ = now;
+    ++completion_round_;
+  }
+  if (load.deep_start_time && now - *load.deep_start_time >= min_saturated_latency &&
+      completion_round_ - load.start_round >= min_saturated_round_count) {
+    saturation_end_time_ = now + saturation_duration;
+  }
+}
+
 void SliceLoader::finish_load(PageLoad& load, const absl::StatusOr<std::string_view>& bytes) {
   const std::unique_ptr<PageLoad> owner = std::move(loads_.extract(load.key).mapped());
   running_load_bytes_ -= load.get_size_bytes();
+  detect_saturation(load);
   core_.reactor.get_scheduler().record_read_wait(core_.reactor.get_time() - load.request_time);
   core_.directory.stop_if_fatal(bytes.status());
   if (core_.directory.has_failed()) return;

@@ -32,6 +32,9 @@ class SliceLoader {
   size_t reserve_cache_for_miss(uint64_t previous_accessed_bytes);
   // Runs `on_loaded` in a later callback, when the requests of the last miss have ended.
   void wait_for_last_miss(Callback<> on_loaded);
+  // While this is set, or a slice is being opened, loads yield a saturated disk.
+  void set_prefetching(bool is_prefetching);
+  bool has_queued_openings() const { return !queued_openings_.empty(); }
 
  private:
   // An operation between two attempts.
@@ -70,6 +73,9 @@ class SliceLoader {
     MonotonicTime request_time;
     bool should_cache = false;
     std::vector<std::shared_ptr<Miss>> misses;
+    // Set if it was submitted behind so many others that its latency shows the disk's throughput.
+    std::optional<MonotonicTime> deep_start_time;
+    uint64_t start_round = 0;  // See `completion_round_`.
   };
 
   void finish_request(Miss& miss);
@@ -86,8 +92,12 @@ class SliceLoader {
   Task<> open_slice(std::shared_ptr<Slice> slice);
   Task<absl::Status> build_open_slice(Slice& slice, const SliceImage& image);
 
+  size_t count_running_loads() const { return loads_.size() - queued_loads_.size(); }
+  bool can_start_load() const;
   void start_loads();
+  bool finish_if_cached(PageLoad& load);
   void read_on_executor(PageLoad& load);
+  void detect_saturation(const PageLoad& load);
   void finish_load(PageLoad& load, const absl::StatusOr<std::string_view>& bytes);
 
   StoreCore& core_;
@@ -105,6 +115,10 @@ class SliceLoader {
   absl::flat_hash_map<LoadKey, std::unique_ptr<PageLoad>> loads_;
   std::deque<PageLoad*> queued_loads_;
   size_t running_load_bytes_ = 0;
+  bool is_prefetching_ = false;
+  MonotonicTime saturation_end_time_ = MonotonicTime::min();
+  uint64_t completion_round_ = 0;  // Counts the milliseconds in which a load has ended.
+  MonotonicTime last_completion_time_;
 };
 
 }  // namespace hivegraph::slices

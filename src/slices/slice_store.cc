@@ -62,7 +62,7 @@ SliceStore::SliceStore(Reactor& reactor, SliceDirectory& directory,
   core_.on_usage_updated = [this] {
     core_.reactor.get_scheduler().set_backlog(WorkClass::Rewrite, core_.get_backlog());
     maintenance_.wake_worker();
-    prefetcher_.wake_worker();
+    prefetcher_.wake_workers();
     if (on_usage_changed_) on_usage_changed_();
   };
   set_memory_limit(options.memory_bytes);

@@ -143,10 +143,10 @@ void StoreCore::close_excess_slices() {
 }
 
 size_t StoreCore::get_uncached_bytes() const {
-  // A rewrite has its input's index and two page tables. It has five buffers, and a prefetch and a
-  // checkpoint have one each.
+  // A rewrite has its input's index and two page tables. It has five buffers, the prefetch has
+  // two, and a checkpoint has one.
   const size_t work_bytes =
-      2 * (usage.max_slice_delta_bytes + usage.max_slice_fence_bytes) + 7 * limits.batch_bytes;
+      2 * (usage.max_slice_delta_bytes + usage.max_slice_fence_bytes) + 8 * limits.batch_bytes;
   return usage.unsaved_bytes + usage.descriptor_bytes + usage.get_open_cost_bytes() + work_bytes +
          limits.get_load_limit_bytes();
 }
