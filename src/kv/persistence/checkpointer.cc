@@ -11,6 +11,11 @@ namespace {
 constexpr size_t log_allowance_bytes = 32 * mebibyte;
 constexpr Duration poll_interval = 100ms;
 constexpr Duration full_disk_retry_interval = 500ms;
+// No request waits for a replacement, so beside requests several share one paced checkpoint. An
+// installation occupies its sender and lags meanwhile, whereas a removal only holds disk space.
+constexpr Duration installation_delay = 100ms;
+constexpr Duration removal_delay = 1s;
+constexpr double awaited_backlog = 0.4;
 
 }  // namespace
 
@@ -47,11 +52,12 @@ size_t Checkpointer::get_max_log_bytes() const {
 
 // The running checkpoint stops yielding to requests when applying is halfway to a pause.
 double Checkpointer::compute_backlog() const {
-  if (is_awaited_ || !waiters_.empty() || context_.is_apply_paused) return 1;
+  if (context_.is_apply_paused) return 1;
   const size_t max_bytes = get_max_log_bytes();
   const size_t spare_log_bytes = max_bytes - std::min(covered_size_bytes_, max_bytes);
-  return 2 * std::max(slices::compute_ratio(logged_size_bytes_, spare_log_bytes),
-                      context_.slice_store.get_unsaved_delta_backlog());
+  return std::max({2 * slices::compute_ratio(logged_size_bytes_, spare_log_bytes),
+                   2 * context_.slice_store.get_unsaved_delta_backlog(),
+                   is_awaited_ || !waiters_.empty() ? awaited_backlog : 0});
 }
 
 void Checkpointer::update_backlog() {
@@ -120,7 +126,9 @@ Task<> Checkpointer::wait_for_checkpoint(Duration max_delay) {
 
 Task<std::vector<Replica*>> Checkpointer::replace_replicas(ReplicaReplacement replacement) {
   replicas_.begin_replacement(replacement);
-  co_await wait_for_checkpoint(0s);
+  const Duration delay = replacement.new_replicas.empty() ? removal_delay : installation_delay;
+  co_await wait_for_checkpoint(context_.reactor.get_scheduler().has_interactive_load() ? delay
+                                                                                       : 0s);
   co_return replicas_.finish_replacement(std::move(replacement));
 }
 
