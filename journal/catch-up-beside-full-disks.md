@@ -17,10 +17,10 @@ Those seeds did not fail on demand. The same workload showed the same symptoms w
 Under disk pressure, a transfer now discards the entries that its receiver has acknowledged. Another absent member may then need
 a snapshot. The test is `SlowCatchUpTest.ReleasesTransferredEntriesWhenLeaderDiskIsNearlyFull`.
 
-## Open: a transfer that is slower than the writes
+## Open: a receiver that is slower than the writes
 
-`KnownIssueTransferDoesNotOvertakeFasterWrites` is the expected failure, and `KnownIssueTransferTakesTheLeaderIntoItsDiskReserve`
-the one for `FULL`. Whether the original failures had such a transfer is unknown.
+Pacing [no longer keeps a transfer behind the writes](faults-at-load.md#a-transfer-that-never-ended), but a slow disk or link
+can. `KnownIssueSlowReceiverTakesTheLeaderIntoItsDiskReserve` is the expected failure. Whether the original failures had such a transfer is unknown.
 
 Commit 2272ee6 limited what a reactor's leaders apply to half of the log that the lagging node acknowledges, with a delay of at
 most 500 ms for each entry. A limit for each shard had not sufficed, because the shards without a running transfer saturated the

@@ -38,11 +38,14 @@ Task<absl::Status> LogReceiver::receive_chunk(std::string request) {
   const auto chunk = decode_trusted<LogChunk>(request);
   last_shard_ = chunk.shard;
   last_chunk_time_ = context_.reactor.get_time();
+  uint64_t received_bytes = 0;
   for (const std::string_view block : chunk.blocks) {
+    received_bytes += block.size();
+    const bool is_paced = received_bytes > chunk.unpaced_bytes;
     for (RetainedBlockReader reader(block); !reader.is_at_end();) {
       CO_RETURN_IF_ERROR(co_await wait_until([this] { return has_free_memory(); }));
       absl::Status status;
-      co_await run_step([&] { status = deliver_entries(chunk, reader); });
+      co_await run_step([&] { status = deliver_entries(chunk, reader); }, is_paced);
       CO_RETURN_IF_ERROR(status);
     }
     context_.statistics.received_log_bytes += block.size();
@@ -99,17 +102,22 @@ Task<absl::Status> LogReceiver::wait_until(std::function<bool()> condition) {
   co_return absl::OkStatus();
 }
 
-Task<> LogReceiver::run_step(Callback<> step) {
+Task<> LogReceiver::run_step(Callback<> step, bool is_paced) {
   co_await await_callback([&](auto on_done) {
-    queued_steps_.push_back({std::move(step), std::move(on_done)});
+    queued_steps_.push_back({std::move(step), std::move(on_done), is_paced});
     if (queued_steps_.size() == 1) spawn_task(run_queued_steps());
   });
 }
 
 Task<> LogReceiver::run_queued_steps() {
   for (; !queued_steps_.empty(); queued_steps_.pop_front()) {
-    co_await context_.reactor.get_scheduler().run_step(WorkClass::Transfer,
-                                                       [this] { queued_steps_.front().run(); });
+    if (queued_steps_.front().is_paced) {
+      co_await context_.reactor.get_scheduler().run_step(WorkClass::Transfer,
+                                                         [this] { queued_steps_.front().run(); });
+    } else {
+      co_await switch_to(context_.reactor);
+      queued_steps_.front().run();
+    }
     queued_steps_.front().on_done();
   }
 }

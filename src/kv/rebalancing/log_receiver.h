@@ -27,6 +27,7 @@ class LogReceiver {
   struct Step {
     Callback<> run;
     Callback<> on_done;
+    bool is_paced;
   };
 
   absl::StatusOr<Replica*> find_receiver(ShardId shard, ReplicaId receiver) const;
@@ -34,8 +35,8 @@ class LogReceiver {
   absl::Status deliver_entries(const LogChunk& chunk, RetainedBlockReader& reader);
   bool has_free_memory();
   Task<absl::Status> wait_until(std::function<bool()> condition);
-  // Runs `step` once the earlier ones have run and the scheduler permits it.
-  Task<> run_step(Callback<> step);
+  // Runs `step` once the earlier ones have run and, if `is_paced`, the scheduler permits it.
+  Task<> run_step(Callback<> step, bool is_paced);
   Task<> run_queued_steps();
 
   StoreContext& context_;

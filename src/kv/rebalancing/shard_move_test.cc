@@ -173,7 +173,7 @@ TEST_F(SlowSnapshotTest, OtherOperationIsAbortedDuringMove) {
             absl::StatusCode::kAborted);
 }
 
-// Node 2 lags, and its transfer has about a third of the rate of the writes.
+// Node 2 lags, and the rate limit of its transfer is about a third of the rate of the writes.
 class SlowCatchUpTest : public NodeStoreTest {
  protected:
   void SetUp() override {
@@ -205,27 +205,38 @@ class SlowCatchUpTest : public NodeStoreTest {
     return max_latency;
   }
 
+  // Node 2 then receives fewer chunks than the writes fill, however they are paced.
+  void slow_down_receiver() {
+    simulation_.get_network().set_link_delay(get_host(0), get_host(2), {450ms, 450ms});
+  }
+
   bool has_lagging_node() {
     return !nodes_[0]->get_store().list_replicas().at(0).lagging_nodes.empty();
   }
 };
 
-TEST_F(SlowCatchUpTest, KnownIssueTransferDoesNotOvertakeFasterWrites) {
+TEST_F(SlowCatchUpTest, TransferOvertakesWritesThatExceedItsRateLimit) {
   machines_[0]->disk.set_free_bytes(512 * mebibyte);
   write_continuously(2s);
   machines_[0]->disk.set_free_bytes(simulation::SimulatedDisk::capacity_bytes);
+  EXPECT_TRUE(has_lagging_node());  // The limit still applies to the entries of the absence.
   EXPECT_LT(write_continuously(90s), 550ms);
-  const bool is_lagging = has_lagging_node();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_lagging), "is_lagging");
+  EXPECT_FALSE(has_lagging_node());
   EXPECT_LT(write_continuously(2s), 50ms);
-  ASSERT_TRUE(simulation_.run_until([&] { return !has_lagging_node(); }, 600s));
   EXPECT_EQ(get_statistics(2).installed_snapshot_count, 0U);
   expect_admin_success({.operation = AdminOperation::CompareReplicas});
   expect_all_rows();
 }
 
+TEST_F(SlowCatchUpTest, TransferOvertakesWritesAtTenTimesItsRateLimit) {
+  write_continuously(30s, /*value_size_bytes=*/24 * kibibyte);
+  EXPECT_FALSE(has_lagging_node());
+  EXPECT_EQ(get_statistics(2).installed_snapshot_count, 0U);
+}
+
 // Expected failure: see journal/catch-up-beside-full-disks.md.
-TEST_F(SlowCatchUpTest, KnownIssueTransferTakesTheLeaderIntoItsDiskReserve) {
+TEST_F(SlowCatchUpTest, KnownIssueSlowReceiverTakesTheLeaderIntoItsDiskReserve) {
+  slow_down_receiver();
   // Below this, the node answers FULL.
   const uint64_t reserve_bytes =
       compute_disk_reserve_bytes(options_, 0, simulation::SimulatedDisk::capacity_bytes);
@@ -241,11 +252,14 @@ TEST_F(SlowCatchUpTest, KnownIssueTransferTakesTheLeaderIntoItsDiskReserve) {
 }
 
 TEST_F(SlowCatchUpTest, ReleasesTransferredEntriesWhenLeaderDiskIsNearlyFull) {
+  nodes_[2].reset();
   // The spool frees whole segments of 32 MiB, whose transfer takes 256 s.
   for (int second = 0; get_statistics(0).retained_log_size_bytes < 56 * mebibyte; ++second) {
     ASSERT_LT(second, 200);
     write_continuously(1s, /*value_size_bytes=*/24 * kibibyte);
   }
+  start_node(2);
+  simulation_.run_for(5s);
   const uint64_t initial_size_bytes = get_statistics(0).retained_log_size_bytes;
   machines_[0]->disk.set_free_bytes(512 * mebibyte);
   simulation_.run_for(256s);

@@ -23,12 +23,15 @@ absl::StatusOr<Replica*> Transfer::find_sender() const {
 }
 
 Task<absl::StatusOr<std::string>> Transfer::call_receiver(rpc::MessageType type,
-                                                          std::string_view request) const {
+                                                          std::string_view request,
+                                                          size_t unpaced_bytes) const {
   const MonotonicTime now = context.reactor.get_time();
   const auto bytes_per_second =
       static_cast<int64_t>(context.get_reactor_share(context.options.snapshot_bytes_per_second));
+  const auto paced_bytes =
+      static_cast<int64_t>(request.size() - std::min(unpaced_bytes, request.size()));
   next_send_time = std::max(next_send_time, now - max_burst_duration) +
-                   Duration(1s) * std::ssize(request) / bytes_per_second;
+                   Duration(1s) * paced_bytes / bytes_per_second;
   if (next_send_time > now) co_await sleep_for(context.reactor, next_send_time - now);
   CO_RETURN_IF_ERROR(find_sender().status());
   auto response = co_await await_callback<absl::StatusOr<std::string>>([&](auto on_response) {

@@ -1,6 +1,7 @@
 #include "kv/rebalancing/transfer_receiver.h"
 
 #include "base/codec.h"
+#include "kv/rebalancing/transfer.h"
 
 namespace hivegraph::kv {
 namespace {
@@ -43,17 +44,17 @@ TransferReceiver::TransferReceiver(StoreContext& context, ReplicaSet& replicas,
 }
 
 // A reactor that leads nothing has the time that its leaders would take, and no write waits for its
-// log. Otherwise only the log has a guaranteed share, because it must outpace the writes.
-void TransferReceiver::update_backlogs() {
+// log. Otherwise the log gets more than snapshots, because a snapshot is followed by its log.
+void TransferReceiver::update_backlogs(bool is_repair) {
   const bool has_leaders = std::ranges::any_of(replicas_.list_replicas(), &Replica::get_leader);
   scheduler_.set_backlog(WorkClass::Transfer, has_leaders ? 0.6 : 1);
-  scheduler_.set_backlog(WorkClass::Snapshot, has_leaders ? 0 : 1);
+  scheduler_.set_backlog(WorkClass::Snapshot, has_leaders ? get_snapshot_backlog(is_repair) : 1);
 }
 
 absl::StatusOr<std::string> TransferReceiver::answer_offer(const TransferOffer& offer) {
   const TransferStart start{log_receiver_.find_start_index(offer)};
   if (!start.log_index) RETURN_IF_ERROR(snapshot_receiver_.check_offer(offer));
-  update_backlogs();
+  update_backlogs(offer.is_repair);
   return encode(start);
 }
 

@@ -18,7 +18,7 @@ class TransferReceiver {
 
  private:
   absl::StatusOr<std::string> answer_offer(const TransferOffer& offer);
-  void update_backlogs();
+  void update_backlogs(bool is_repair);
 
   CoreScheduler& scheduler_;
   const ReplicaSet& replicas_;

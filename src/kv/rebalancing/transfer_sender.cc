@@ -7,6 +7,18 @@
 #include "kv/transfer_weight.h"
 
 namespace hivegraph::kv {
+namespace {
+
+// Whether the shard lacks a current voter until the transfer to `receiver` has ended.
+bool restores_redundancy(Replica& sender, raft::Peer receiver, rpc::Endpoint& endpoint) {
+  return std::ranges::any_of(
+      sender.get_raft().get_configuration().members, [&](const raft::Member& member) {
+        return member.role != raft::MemberRole::Learner &&
+               (member.peer == receiver || endpoint.is_peer_down(member.peer.node));
+      });
+}
+
+}  // namespace
 
 TransferSender::TransferSender(StoreContext& context, ReplicaSet& replicas, LogRetainer& retainer)
     : context_(context),
@@ -17,8 +29,6 @@ TransferSender::TransferSender(StoreContext& context, ReplicaSet& replicas, LogR
           context.runtime.create_executor("snapshot-read", 2, Runtime::JobPriority::Foreground)) {}
 
 void TransferSender::add_transfer(Replica& replica, raft::Peer receiver) {
-  // See TransferReceiver::update_backlogs().
-  context_.reactor.get_scheduler().set_backlog(WorkClass::Snapshot, 0);
   queued_transfers_.push_back({context_, replicas_, read_executor_, next_send_time_,
                                replica.get_name(), replica.get_raft().get_hard_state().term,
                                receiver, retainer_.start_retention(replica)});
@@ -59,9 +69,12 @@ Task<absl::StatusOr<raft::Index>> TransferSender::run_transfer(Transfer transfer
   const raft::Position log_base = transfer.log->is_abandoned()
                                       ? replica->get_raft().get_base_position()
                                       : transfer.log->get_base();
+  const bool is_repair = restores_redundancy(*replica, transfer.receiver, context_.endpoint);
+  context_.reactor.get_scheduler().set_backlog(WorkClass::Snapshot,
+                                               get_snapshot_backlog(is_repair));
   const std::string offer =
       encode(TransferOffer{transfer.receiver.replica, log_base, replica->get_state(),
-                           estimate_snapshot_bytes(*replica)});
+                           estimate_snapshot_bytes(*replica), is_repair});
   CO_ASSIGN_OR_RETURN(const std::string response,
                       co_await transfer.call_receiver(message_types::transfer_offer, offer));
   std::optional<raft::Index> index = decode_trusted<TransferStart>(response).log_index;

@@ -41,6 +41,7 @@ void RetainedLog::append_entries(const raft::Raft& raft, raft::Index index) {
 void RetainedLog::close_block() {
   if (open_block_.empty()) return;
   spooled_bytes_ += open_block_.size();
+  appended_bytes_ += open_block_.size();
   blocks_.push_back({last_position_, spool_.append_block(std::exchange(open_block_, {}).view())});
 }
 
@@ -49,11 +50,12 @@ RetainedLog::Excerpt RetainedLog::get_excerpt(raft::Index previous_index, size_t
   Excerpt excerpt;
   size_t block_index =
       std::ranges::upper_bound(blocks_, previous_index, {}, get_last_index) - blocks_.begin();
-  for (; size_bytes > 0 && excerpt.last_index < last_position_.index; ++block_index) {
+  for (; excerpt.size_bytes < size_bytes && excerpt.last_index < last_position_.index;
+       ++block_index) {
     if (block_index == blocks_.size()) close_block();
     excerpt.blocks.push_back(blocks_[block_index].block);
     excerpt.last_index = get_last_index(blocks_[block_index]);
-    size_bytes -= std::min<size_t>(size_bytes, excerpt.blocks.back().size_bytes);
+    excerpt.size_bytes += excerpt.blocks.back().size_bytes;
   }
   return excerpt;
 }

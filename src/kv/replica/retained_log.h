@@ -36,6 +36,7 @@ class RetainedLog {
   struct Excerpt {
     std::vector<storage::Spool::Block> blocks;
     raft::Index last_index = 0;
+    uint64_t size_bytes = 0;
   };
 
   // The first entry will follow the base of `raft`.
@@ -71,6 +72,8 @@ class RetainedLog {
   raft::Index get_last_index() const { return last_position_.index; }
   MonotonicTime get_start_time() const { return start_time_; }
   uint64_t get_spooled_bytes() const { return spooled_bytes_; }
+  // Of all blocks that were ever spooled.
+  uint64_t get_appended_bytes() const { return appended_bytes_; }
   size_t get_open_block_bytes() const { return open_block_.capacity(); }
   size_t get_index_bytes() const { return blocks_.capacity() * sizeof(IndexedBlock); }
 
@@ -92,6 +95,7 @@ class RetainedLog {
   std::vector<IndexedBlock> blocks_;
   ByteBuffer open_block_;
   uint64_t spooled_bytes_ = 0;
+  uint64_t appended_bytes_ = 0;
   bool is_abandoned_ = false;
 };
 

@@ -33,6 +33,7 @@ struct TransferOffer {
   raft::Position log_base;  // The leader can send the entries after it.
   ShardState state;         // That of a snapshot which the leader would take now.
   uint64_t size_bytes = 0;  // Likewise.
+  bool is_repair = false;   // The shard lacks a current voter until the transfer has ended.
 };
 
 struct TransferStart {
@@ -62,6 +63,9 @@ struct LogChunk {
   ReplicaId receiver{};
   raft::Term term = 0;
   std::vector<std::string_view> blocks;  // See RetainedBlockReader.
+  // This much makes up for entries that the leader has logged since the transfer began. A current
+  // follower would have received those at once, so neither side paces them.
+  uint64_t unpaced_bytes = 0;
 };
 
 // From a leader that plans to hand over. The response tells whether the replica has prefetched its
