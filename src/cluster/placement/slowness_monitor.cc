@@ -7,6 +7,9 @@ namespace hivegraph::cluster {
 namespace {
 
 constexpr double leader_share_step = 0.25;  // For each period.
+// A transfer pauses its shard for a round trip, and with it every pipelined connection. From this
+// delay of the network on, all leaders leave together, so that those pauses overlap.
+constexpr double min_simultaneous_pressure = 10;
 constexpr size_t nodes_per_evacuation = 6;
 constexpr Duration max_claim_retry_delay = 3s;
 
@@ -74,7 +77,10 @@ Task<> SlownessMonitor::update_leader_share() {
   } else if (detector_.is_delay_ongoing()) {
     if (!claims_evacuation_) co_await claim_evacuation();
     if (!claims_evacuation_) co_return;
-    condition_.leader_share = std::max(condition_.leader_share - leader_share_step, 0.0);
+    const bool has_long_round_trips = detector_.get_slowness() == Slowness::Network &&
+                                      condition_.pressure >= min_simultaneous_pressure;
+    condition_.leader_share =
+        has_long_round_trips ? 0 : std::max(condition_.leader_share - leader_share_step, 0.0);
   }
 }
 
