@@ -167,8 +167,12 @@ TEST_F(ImageReaderTest, EditsSurviveSplitsMergesAndACopyToAnotherDirectory) {
 
 TEST_F(ImageReaderTest, ReadOnlyDirectoryNeedsNeitherTheLayoutNorTheOtherManifests) {
   ASSERT_TRUE(directory_->commit_manifest(1, {.shards = {image_}}).ok());
-  ASSERT_EQ(machine_.disk.write_file("/slices/manifest-1-0", "damaged"), absl::OkStatus());
-  ASSERT_EQ(machine_.disk.remove_path("/slices/layout"), absl::OkStatus());
+  for (const std::string suffix : {"", ".copy"}) {
+    ASSERT_EQ(machine_.disk.write_file("/slices/manifest-1-0" + suffix, "damaged"),
+              absl::OkStatus());
+    ASSERT_EQ(machine_.disk.remove_path("/slices/layout" + suffix), absl::OkStatus());
+  }
+  ASSERT_EQ(machine_.disk.remove_path("/slices/manifest-1-1"), absl::OkStatus());
   const std::vector<std::string> names = machine_.disk.list_directory("/slices").value();
   std::vector<Manifest> manifests;
   const auto directory = SliceDirectory::open_read_only(runtime_, "/slices",

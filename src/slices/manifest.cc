@@ -35,17 +35,17 @@ uint64_t compute_copy_checksum(std::string_view copy) {
   return XXH3_64bits(copy.data(), copy.size());
 }
 
-absl::StatusOr<std::string> read_copy(File& file, const std::string& path, uint64_t offset,
-                                      uint64_t file_size_bytes) {
-  const auto damage =
-      absl::DataLossError(fmt::format("the copy at offset {} of '{}' is damaged", offset, path));
+absl::StatusOr<std::string> read_copy(FileSystem& file_system, const std::string& path) {
+  RETURN_IF_ERROR(file_system.get_identity(path).status());  // open_file() would create it.
+  ASSIGN_OR_RETURN(const std::unique_ptr<File> file, file_system.open_file(path));
+  ASSIGN_OR_RETURN(const uint64_t file_size_bytes, file->get_size());
+  const auto damage = absl::DataLossError(fmt::format("'{}' is damaged", path));
   FileWindow window;
   const auto read_range = [&](size_t size_bytes) -> absl::StatusOr<std::string_view> {
-    ASSIGN_OR_RETURN(const size_t read_bytes,
-                     file.read_at(offset, window.prepare_read(offset, size_bytes)));
+    ASSIGN_OR_RETURN(const size_t read_bytes, file->read_at(0, window.prepare_read(0, size_bytes)));
     window.set_size(read_bytes);
     if (read_bytes < size_bytes) return damage;
-    return window.find_range(offset, size_bytes);
+    return window.find_range(0, size_bytes);
   };
   ASSIGN_OR_RETURN(const std::string_view header_bytes, read_range(sizeof(CopyHeader)));
   const auto header = load_value<CopyHeader>(header_bytes.data());
@@ -152,20 +152,22 @@ absl::Cord format_copy(const absl::Cord& content) {
   return copy;
 }
 
-// Writes `copy` twice, through a buffer of bounded size.
-absl::Status write_copies(File& file, const absl::Cord& copy) {
+// Replaces the file durably, through a buffer of bounded size.
+absl::Status write_copy(FileSystem& file_system, const std::string& path, const absl::Cord& copy) {
+  const std::string temporary_path = path + ".tmp";
+  RETURN_IF_ERROR(file_system.remove_path(temporary_path));
+  ASSIGN_OR_RETURN(const std::unique_ptr<File> file, file_system.open_file(temporary_path));
   FileWindow window;
   for (size_t offset = 0; offset < copy.size(); offset += max_write_bytes) {
     const absl::Cord part = copy.Subcord(offset, max_write_bytes);
     const std::span<char> buffer = window.prepare_read(0, part.size());
     char* position = buffer.data();
     for (const auto chunk : part.Chunks()) position = std::ranges::copy(chunk, position).out;
-    for (const size_t file_offset : {offset, copy.size() + offset}) {
-      RETURN_IF_ERROR(file.write_at(file_offset, {buffer.data(), buffer.size()}));
-      yield_to_reactors(/*work_ns=*/buffer.size());
-    }
+    RETURN_IF_ERROR(file->write_at(offset, {buffer.data(), buffer.size()}));
+    yield_to_reactors(/*work_ns=*/buffer.size());
   }
-  return file.sync();
+  RETURN_IF_ERROR(file->sync());
+  return file_system.rename_path(temporary_path, path);
 }
 
 }  // namespace
@@ -232,27 +234,25 @@ absl::StatusOr<Manifest> decode_manifest(
 absl::StatusOr<size_t> write_mirrored_file(FileSystem& file_system, const std::string& path,
                                            const absl::Cord& content) {
   const absl::Cord copy = format_copy(content);
-  const std::string temporary_path = path + ".tmp";
-  RETURN_IF_ERROR(file_system.remove_path(temporary_path));
-  ASSIGN_OR_RETURN(const std::unique_ptr<File> file, file_system.open_file(temporary_path));
-  RETURN_IF_ERROR(write_copies(*file, copy));
-  RETURN_IF_ERROR(file_system.rename_path(temporary_path, path));
+  RETURN_IF_ERROR(write_copy(file_system, path, copy));
+  RETURN_IF_ERROR(write_copy(file_system, get_second_copy_path(path), copy));
   return 2 * copy.size();
 }
 
 absl::StatusOr<std::string> read_mirrored_file(FileSystem& file_system, const std::string& path) {
-  RETURN_IF_ERROR(file_system.get_identity(path).status());  // open_file() would create it.
-  ASSIGN_OR_RETURN(const std::unique_ptr<File> file, file_system.open_file(path));
-  ASSIGN_OR_RETURN(const uint64_t size_bytes, file->get_size());
-  const auto read_copy_at = [&](uint64_t offset) {
-    return storage::repeat_on_data_loss([&] { return read_copy(*file, path, offset, size_bytes); });
+  const auto read_file = [&](const std::string& copy_path) {
+    return storage::repeat_on_data_loss([&] { return read_copy(file_system, copy_path); });
   };
-  auto first_copy = read_copy_at(0);
+  auto first_copy = read_file(path);
   if (first_copy.ok() || absl::IsFailedPrecondition(first_copy.status())) return first_copy;
-  auto second_copy = read_copy_at(count_blocks(size_bytes) / 2 * block_size_bytes);
+  auto second_copy = read_file(get_second_copy_path(path));
   if (second_copy.ok()) log_warning("using the second copy: {}", first_copy.status().ToString());
-  // A failed read of either copy proves nothing about it, so it outranks damage of the other.
-  return second_copy.ok() || absl::IsDataLoss(first_copy.status()) ? second_copy : first_copy;
+  // A failed read of either copy proves nothing about it, so it outranks the loss of the other.
+  const bool is_first_lost =
+      absl::IsDataLoss(first_copy.status()) || absl::IsNotFound(first_copy.status());
+  return second_copy.ok() || (is_first_lost && !absl::IsNotFound(second_copy.status()))
+             ? second_copy
+             : first_copy;
 }
 
 }  // namespace hivegraph::slices

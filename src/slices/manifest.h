@@ -31,17 +31,23 @@ absl::StatusOr<Manifest> decode_manifest(
     std::string_view bytes,
     absl::FunctionRef<std::shared_ptr<const StoredFile>(const StoredFile&)> share_file);
 
-// A mirrored file holds two checksummed copies of its content, in separate blocks. One rename
-// replaces both, so a reader that skips a damaged copy never gets an older version. Both block.
+// A mirrored file is two files, each with a checksummed copy of its content. The first is written
+// and read first. The second is older only until a write has returned, and nothing may depend on
+// the new content before that. Both functions block.
+inline constexpr std::string_view second_copy_suffix = ".copy";
+inline std::string get_second_copy_path(std::string_view path) {
+  return std::string(path).append(second_copy_suffix);
+}
 
-// Returns the size of the file.
+// Returns the size of both files.
 absl::StatusOr<size_t> write_mirrored_file(FileSystem& file_system, const std::string& path,
                                            const absl::Cord& content);
 inline absl::StatusOr<size_t> write_mirrored_file(FileSystem& file_system, const std::string& path,
                                                   std::string content) {
   return write_mirrored_file(file_system, path, absl::Cord(std::move(content)));
 }
-// Returns DataLoss if both copies are damaged, and FailedPrecondition for an unknown version.
+// Returns DataLoss if neither copy is intact, NotFound if both are missing, and FailedPrecondition
+// for an unknown version.
 absl::StatusOr<std::string> read_mirrored_file(FileSystem& file_system, const std::string& path);
 
 }  // namespace hivegraph::slices

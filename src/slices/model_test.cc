@@ -116,7 +116,9 @@ TEST_F(SliceModelTest, CrashPointsRevealPlantedDefects) {
   for (const auto& [omitted_call, suffix] : omitted_calls) {
     const auto omit_call = [&](DiskCall call,
                                const std::string& path) -> std::optional<absl::Status> {
-      if (call == omitted_call && path.ends_with(suffix)) return absl::OkStatus();
+      const bool has_suffix =
+          path.ends_with(suffix) || path.ends_with(get_second_copy_path(suffix));
+      if (call == omitted_call && has_suffix) return absl::OkStatus();
       return std::nullopt;
     };
     absl::Status status;

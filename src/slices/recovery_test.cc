@@ -67,7 +67,7 @@ TEST_F(SliceRecoveryTest, ChangedReactorCountIsAtomicAtEveryCrashPoint) {
       EXPECT_EQ(shard->get_recovered_log_position(), lane % 2 == 0 ? 100 : 200);
       EXPECT_EQ(count_links(*shard, 0).value(), 11 + lane);
     }
-    EXPECT_EQ(node.list_paths("manifest").size(), reactor_count);
+    EXPECT_EQ(node.list_paths("manifest").size(), 2 * reactor_count);
     node.stop_node(/*loses_power=*/false);
   }
 }
@@ -86,17 +86,35 @@ TEST(SliceCreationTest, SurvivesProcessCrashAndThenPowerLossAtAnyTwoPoints) {
 
 TEST_F(SliceRecoveryTest, ManifestSurvivesDamageOfEitherCopyButNotOfBoth) {
   save_shards();
-  for (const size_t offset : {size_t{0}, size_t{25}, size_t{40}, block_size_bytes + 40}) {
-    flip_bit("manifest", offset);
-    flip_bit("layout", offset);
-    ASSERT_EQ(node.restart_node(), absl::OkStatus());
-    EXPECT_EQ(get_store().get_recovered_state().log_position, 7);
+  const auto flip_copy_bit = [&](std::string_view name, size_t copy_index, size_t offset) {
+    node.get_content(node.list_paths(name).at(copy_index))[offset] ^= 1;
+  };
+  for (const size_t copy_index : {0, 1}) {
+    for (const size_t offset : {0, 25, 40}) {
+      flip_copy_bit("manifest", copy_index, offset);
+      flip_copy_bit("layout", copy_index, offset);
+      ASSERT_EQ(node.restart_node(), absl::OkStatus());
+      EXPECT_EQ(get_store().get_recovered_state().log_position, 7);
+    }
   }
-  flip_bit("manifest", 40);
-  flip_bit("manifest", block_size_bytes + 40);
+  flip_copy_bit("manifest", 0, 40);
+  flip_copy_bit("manifest", 1, 40);
   const std::vector<std::string> paths = node.list_paths();
   EXPECT_TRUE(absl::IsDataLoss(node.restart_node()));
   EXPECT_EQ(node.list_paths(), paths);
+}
+
+TEST_F(SliceRecoveryTest, ManifestAndLayoutSurviveTheLossOfEitherFile) {
+  save_shards();
+  for (const size_t copy_index : {0, 1, 0}) {
+    for (const std::string_view name : {"manifest", "layout"}) {
+      ASSERT_EQ(node.machine.disk.remove_path(node.list_paths(name).at(copy_index)),
+                absl::OkStatus());
+    }
+    ASSERT_EQ(node.restart_node(), absl::OkStatus());
+    EXPECT_EQ(get_store().get_recovered_state().log_position, 7);
+    EXPECT_EQ(scan_shard(first_id), absl::OkStatus());
+  }
 }
 
 TEST_F(SliceRecoveryTest, MissingManifestOrLayoutIsRefusedAndDeletesNothing) {
@@ -105,7 +123,9 @@ TEST_F(SliceRecoveryTest, MissingManifestOrLayoutIsRefusedAndDeletesNothing) {
   const simulation::DiskImage image = node.machine.disk.copy_image();
   for (const std::string_view name : {"manifest", "layout"}) {
     node.machine.disk.restore_image(image, simulation::RestoreLevel::Block);
-    ASSERT_EQ(node.machine.disk.remove_path(node.list_paths(name).at(0)), absl::OkStatus());
+    for (const std::string& path : node.list_paths(name)) {
+      ASSERT_EQ(node.machine.disk.remove_path(path), absl::OkStatus());
+    }
     const std::vector<std::string> paths = node.list_paths();
     EXPECT_TRUE(absl::IsDataLoss(node.start_node())) << name;
     EXPECT_EQ(node.list_paths(), paths);

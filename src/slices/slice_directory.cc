@@ -4,6 +4,8 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/strings/numbers.h>
 
+#include <set>
+
 #include <algorithm>
 
 #include "base/codec.h"
@@ -94,8 +96,12 @@ absl::Status SliceDirectory::salvage_manifests(std::span<const std::string> name
     prefix += fmt::format("{}-", layout.generation);
   }
   absl::btree_set<ShardId> shard_ids;
-  for (const std::string& name : names) {
-    if (!name.starts_with(prefix) || name.ends_with(".tmp")) continue;
+  std::set<std::string_view> manifest_names;
+  for (std::string_view name : names) {
+    if (name.ends_with(second_copy_suffix)) name.remove_suffix(second_copy_suffix.size());
+    if (name.starts_with(prefix) && !name.ends_with(".tmp")) manifest_names.insert(name);
+  }
+  for (const std::string_view name : manifest_names) {
     const auto bytes = read_mirrored_file(file_system_, join_path(name));
     if (absl::IsFailedPrecondition(bytes.status())) return bytes.status();
     if (!bytes.ok()) {
@@ -123,7 +129,7 @@ absl::Status SliceDirectory::recover_manifests() {
   RETURN_IF_ERROR(file_system_.create_directories(options_.path));
   ASSIGN_OR_RETURN(const std::vector<std::string> names,
                    file_system_.list_directory(options_.path));
-  if (contains(names, layout_name)) {
+  if (contains(names, layout_name) || contains(names, get_second_copy_path(layout_name))) {
     RETURN_IF_ERROR(read_manifests(names));
   } else if (std::ranges::any_of(names, is_stored_name)) {
     return absl::DataLossError(fmt::format("'{}' is missing", join_path(layout_name)));
@@ -255,7 +261,8 @@ absl::Status SliceDirectory::delete_unwritten_files(std::span<const std::string>
 absl::Status SliceDirectory::delete_obsolete_files() {
   absl::btree_set<std::string> current_names;
   for (size_t index = 0; index < committed_files_.size(); ++index) {
-    current_names.insert(get_manifest_name(index));
+    current_names.insert(
+        {get_manifest_name(index), get_second_copy_path(get_manifest_name(index))});
     for (const auto& file : committed_files_[index]) current_names.insert(get_file_name(*file));
   }
   ASSIGN_OR_RETURN(const std::vector<std::string> names,

@@ -418,7 +418,9 @@ class MissingFileTest : public DamagedFileTest {};
 
 TEST_P(MissingFileTest, IncompleteStoreReplacesThePreviousIdentity) {
   crash_node(2);
-  ASSERT_EQ(get_disk().remove_path("/data/store/" + GetParam()), absl::OkStatus());
+  for (const char* suffix : {"", ".copy"}) {
+    ASSERT_EQ(get_disk().remove_path("/data/store/" + GetParam() + suffix), absl::OkStatus());
+  }
   start_node(2);
   expect_replacement("old");
 }
@@ -456,16 +458,17 @@ TEST_P(SmallFileTest, RemovalOnEveryNodeLosesNoStore) {
 
 INSTANTIATE_TEST_SUITE_P(Files, SmallFileTest,
                          testing::Values("identity", "identity-2", "progress", "progress-2",
-                                         "log/FORMAT"));
+                                         "log/FORMAT", "slices/layout", "slices/layout.copy"));
 
 TEST_F(DiskTest, OneDamagedCopyInEachManifestLosesNoStore) {
   for (const size_t index : {0, 1, 2}) {
     crash_node(index);
     simulation::SimulatedDisk& disk = nodes_[index].machine.disk;
     for (const auto& [path, inode] : disk.copy_image()) {
-      if (path.find("/manifest-") == std::string::npos && !path.ends_with("/layout")) continue;
-      std::string& content = disk.open_inode(path).value()->content;
-      content.replace(index % 2 * content.size() / 2, content.size() / 2, content.size() / 2, '?');
+      if (path.find("/manifest-") == std::string::npos && path.find("/layout") == std::string::npos)
+        continue;
+      if (path.ends_with(".copy") == (index % 2 == 1))
+        std::ranges::fill(disk.open_inode(path).value()->content, '?');
     }
   }
   for (const size_t index : {0, 1, 2}) start_node(index);

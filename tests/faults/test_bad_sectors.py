@@ -9,7 +9,7 @@ import pytest
 from file_faults import FileFaults
 from harness import Cluster, Node, execute_pipeline, run_hivegraph, run_program, wait_until
 from known_issues import detect_known_issue, expect_known_issue
-from store_files import find_data_files, wait_until_stored
+from store_files import find_data_files, overwrite_bytes, wait_until_stored
 from test_unreadable_data_files import SELECTED_VALUE, VALUES, check_values
 
 CreateCluster = Callable[..., Cluster]
@@ -74,9 +74,11 @@ def fail_first_start(node: Node, pattern: str) -> FileFaults:
     sector = find_sector(node, pattern)
     assert sector
     faults = FileFaults(node)
-    faults.fail_sector(
-        node.data_directory / sector[0], offset=-1 if pattern in MIRRORED_FILES else sector[1]
-    )
+    path = node.data_directory / sector[0]
+    if pattern in MIRRORED_FILES:
+        path = path.with_suffix("")
+        overwrite_bytes(path.with_suffix(".copy"), 0)  # An intact copy would cover the sector.
+    faults.fail_sector(path, offset=-1 if pattern in MIRRORED_FILES else sector[1])
     faults.launch_node()
     assert node.process.wait(timeout=60) == 1
     return faults

@@ -10,6 +10,7 @@ from harness import Cluster, Node, execute_pipeline, wait_until
 from store_files import (
     DATA_SUFFIXES,
     get_layout_path,
+    list_copies,
     list_data_files,
     list_manifests,
     wait_until_stored,
@@ -125,7 +126,8 @@ def test_lost_manifest_or_layout_retires_the_store_with_all_files(
     wait_until_stored(node, VALUES[SELECTED_KEY], ".base")
     for member in cluster.nodes:
         member.kill()
-    damage_file(get_layout_path(node) if is_layout else list_manifests(node)[0])
+    for path in list_copies(get_layout_path(node) if is_layout else list_manifests(node)[0]):
+        damage_file(path)
     expected_names = [path.name for path in list_data_files(node)]
     node.start()
     [retired_store] = node.data_directory.glob("retired-*")

@@ -14,6 +14,7 @@ from store_files import (
     DATA_SUFFIXES,
     find_data_files,
     get_layout_path,
+    list_copies,
     list_data_files,
     list_manifests,
     overwrite_bytes,
@@ -356,8 +357,7 @@ def test_one_damaged_copy_of_each_manifest_costs_no_edge(
     node = cluster.nodes[0]
     properties_by_source = add_edges_and_kill(cluster, waits_for_checkpoints)
     for path in [*list_manifests(node), get_layout_path(node)]:
-        copy_size_bytes = path.stat().st_size // 2
-        overwrite_bytes(path, copy_index * copy_size_bytes, copy_size_bytes)
+        overwrite_bytes(list_copies(path)[copy_index], 0, path.stat().st_size)
     node.start()
     assert "store is unusable" not in node.read_log()
     check_edges(cluster, properties_by_source)
@@ -367,7 +367,7 @@ def test_destroyed_layout_costs_no_edge(create_cluster: ClusterFactory) -> None:
     cluster = start_cluster(create_cluster, 1, "--checkpoint-log-mib=1")
     node = cluster.nodes[0]
     properties_by_source = add_edges_and_kill(cluster)
-    overwrite_files([get_layout_path(node)])
+    overwrite_files(list_copies(get_layout_path(node)))
     node.start()
     assert "store is unusable" in node.read_log()
     assert recover_shards(cluster) == 0
@@ -381,7 +381,7 @@ def test_destroyed_manifest_costs_only_the_shards_of_its_reactor(
     node = cluster.nodes[0]
     properties_by_source = add_edges_and_kill(cluster)
     assert len(list_manifests(node)) > 1
-    overwrite_files(list_manifests(node)[-1:])
+    overwrite_files(list_copies(list_manifests(node)[-1]))
     node.start()
     assert "store is unusable" in node.read_log()
     assert recover_shards(cluster) == 1

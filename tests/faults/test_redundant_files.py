@@ -1,4 +1,4 @@
-"""Damage to one copy in a manifest or in the layout file, which the other copy should cover."""
+"""Damage to one copy of a manifest or of the layout, which the other copy should cover."""
 
 import secrets
 import time
@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 from file_faults import FileFaults
 from harness import Cluster, Node, execute_pipeline, wait_until
-from store_files import get_layout_path, list_manifests, overwrite_bytes
+from store_files import get_layout_path, list_copies, list_manifests, overwrite_bytes
 
 BLOCK_SIZE_BYTES = 4096
 SOURCE_PROPERTIES = [secrets.token_hex(500).encode() for _ in range(30)]
@@ -55,8 +55,7 @@ def check_edges(node: Node) -> None:
 
 
 def damage_copy(path: Path, copy_index: int) -> None:
-    """Destroys the whole first block of the copy, which must share no block with the other."""
-    overwrite_bytes(path, copy_index * path.stat().st_size // 2, BLOCK_SIZE_BYTES)
+    overwrite_bytes(list_copies(path)[copy_index], 0, BLOCK_SIZE_BYTES)
 
 
 @for_each_file
@@ -71,12 +70,16 @@ def test_node_starts_from_the_second_copy_if_the_first_is_unreadable(
 
 
 @for_each_file
-def test_node_starts_from_the_first_copy_of_a_truncated_file(
-    node: Node, find_file: FileFinder
+@pytest.mark.parametrize("copy_index", [0, 1])
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_node_starts_beside_an_empty_or_missing_copy(
+    node: Node, find_file: FileFinder, copy_index: int, is_deleted: bool
 ) -> None:
-    path = find_file(node)
-    with path.open("r+b") as file:
-        file.truncate(path.stat().st_size // 2)
+    path = list_copies(find_file(node))[copy_index]
+    if is_deleted:
+        path.unlink()
+    else:
+        path.write_bytes(b"")
     node.start()
     assert "store is unusable" not in node.read_log()
     check_edges(node)
@@ -142,7 +145,7 @@ def test_file_with_bad_sector_is_not_reused(node: Node, find_file: FileFinder) -
 @for_each_file
 def test_transient_read_error_in_both_copies_keeps_store(node: Node, find_file: FileFinder) -> None:
     faults = FileFaults(node)
-    faults.set_rule("read", "fail", f"/{find_file(node).name}$")
+    faults.set_rule("read", "fail", f"/{find_file(node).name}")
     faults.launch_node()
     assert node.process.wait(timeout=60) == 1
     assert faults.count_faults() >= 2

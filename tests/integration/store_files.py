@@ -19,8 +19,14 @@ def list_data_files(node: Node, suffixes: Iterable[str] = DATA_SUFFIXES) -> list
 
 
 def list_manifests(node: Node) -> list[Path]:
+    """Returns their first copies."""
     paths = (node.data_directory / SLICE_DIRECTORY).glob("manifest-*")
-    return sorted(path for path in paths if path.suffix != ".tmp")
+    return sorted(path for path in paths if not path.suffix)
+
+
+def list_copies(path: Path) -> list[Path]:
+    """Returns both files of a manifest or of the layout."""
+    return [path, path.with_suffix(".copy")]
 
 
 def get_layout_path(node: Node) -> Path:

@@ -132,7 +132,8 @@ def test_local_cluster_restarts_with_a_decommissioned_node(cluster_directory, ba
 def test_local_cluster_is_not_initialized_over_damaged_stores(cluster_directory, base_port):
     start_local_cluster(cluster_directory, base_port, "--nodes", 1)
     stop_local_cluster(cluster_directory)
-    (cluster_directory / "node0/store/slices/layout").write_text("damaged")
+    for name in ("layout", "layout.copy"):
+        (cluster_directory / "node0/store/slices" / name).write_text("damaged")
     result = start_local_cluster(cluster_directory, base_port, check=False)
     assert result.returncode == 1
     assert "node0/retired-* holds the data" in result.stderr

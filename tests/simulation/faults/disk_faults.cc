@@ -158,15 +158,16 @@ Task<> corrupt_manifest(FaultContext& context, SimulatedNode& node) {
   ++context.corrupted_disk_count;
   SimulatedDisk& disk = node.get_machine().disk;
   if (const auto paths = list_slice_files(disk, {"manifest-", "layout"}); !paths.empty()) {
-    const std::string& path = draw_element(cluster, paths);
-    if (const auto inode = disk.open_inode(path); inode.ok()) {
-      const std::span<char> content((*inode)->content);
-      const uint64_t copy_mask = 1 + cluster.draw_below(3);
-      log_info("copies {:02b} in {} of {} are corrupted", copy_mask, path, node.get_host());
-      if ((copy_mask & 1) != 0) flip_bit(cluster, content.first(content.size() / 2));
-      if ((copy_mask & 2) != 0) flip_bit(cluster, content.last(content.size() / 2));
-      copy_mask == 3 ? count_event<"lost manifests">() : count_event<"corrupted manifest copies">();
+    std::string path = draw_element(cluster, paths);
+    if (path.ends_with(".copy")) path.resize(path.rfind('.'));
+    const uint64_t copy_mask = 1 + cluster.draw_below(3);
+    log_info("copies {:02b} of {} of {} are corrupted", copy_mask, path, node.get_host());
+    for (const auto& [bit, copy_path] : {std::pair(1U, path), std::pair(2U, path + ".copy")}) {
+      if ((copy_mask & bit) == 0 || std::ranges::count(paths, copy_path) == 0) continue;
+      if (const auto inode = disk.open_inode(copy_path); inode.ok())
+        flip_bit(cluster, (*inode)->content);
     }
+    copy_mask == 3 ? count_event<"lost manifests">() : count_event<"corrupted manifest copies">();
   }
   co_await crash_node(context, node);
 }
