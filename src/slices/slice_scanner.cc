@@ -40,7 +40,11 @@ absl::StatusOr<std::string> read_first_chunks(SliceDirectory& directory,
   for (; !chunks.empty() && !chunks[0].unsaved_bytes && deltas.size() < batch_bytes;
        chunks = chunks.subspan(1)) {
     ASSIGN_OR_RETURN(std::string bytes, directory.read_extent(chunks[0].extent));
-    deltas = deltas.empty() ? std::move(bytes) : std::move(deltas) + bytes;
+    if (deltas.empty()) {
+      deltas = std::move(bytes);
+    } else {
+      deltas += bytes;
+    }
   }
   return deltas;
 }
