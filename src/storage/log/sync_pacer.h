@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cstdint>
 
 #include "base/types.h"
 
@@ -26,18 +27,19 @@ class SyncPacer {
 
   // Returns the pause between the sync of a batch and the start of the next one.
   Duration record_sync(MonotonicTime last_append_time, size_t record_count) {
-    // A pause that gathered no further record only delayed a sequential writer.
-    if (has_paused_ && record_count <= 1) refill_time_ = {};
+    // Pauses that gather no further record only delay a sequential writer. One such batch proves
+    // nothing, because a busy reactor appends only one record in each of its long iterations.
+    single_record_batch_count_ = record_count <= 1 ? single_record_batch_count_ + 1 : 0;
+    if (single_record_batch_count_ >= min_sequential_batch_count) refill_time_ = {};
     refill_time_ =
         std::clamp(refill_time_, last_append_time, last_append_time + (burst_count * interval_)) +
         interval_;
-    const Duration pause = refill_time_ - last_append_time - (burst_count * interval_);
-    has_paused_ = pause > 0ns;
-    return std::max(pause, 0ns);
+    return std::max(refill_time_ - last_append_time - (burst_count * interval_), 0ns);
   }
 
  private:
   static constexpr int burst_count = 32;
+  static constexpr uint64_t min_sequential_batch_count = 8;
   static constexpr int cpu_percent = 5;
   static constexpr Duration max_interval = 2ms;
   // The cost of a larger batch depends on its size, which a pause would only increase.
@@ -47,7 +49,7 @@ class SyncPacer {
   Duration interval_{};        // The mean time between syncs under sustained, concurrent appends.
   MonotonicTime refill_time_;  // When the bucket is full again.
   Duration mean_duration_{};
-  bool has_paused_ = false;
+  uint64_t single_record_batch_count_ = 0;  // Consecutive ones.
 };
 
 }  // namespace hivegraph::storage
