@@ -71,6 +71,13 @@ double CoreScheduler::get_cpu_share(WorkClass work_class, MonotonicTime now) con
   return share.guaranteed + share.spare;
 }
 
+Duration CoreScheduler::get_step_duration(WorkClass work_class, MonotonicTime now) const {
+  if (!has_interactive_load(now)) return max_pause_duration;
+  const std::chrono::duration<double> iteration_duration(iteration_durations_.recent.load());
+  return std::chrono::duration_cast<Duration>(2 * get_cpu_share(work_class, now) *
+                                              iteration_duration);
+}
+
 CoreScheduler::Share CoreScheduler::compute_share(WorkClass work_class, MonotonicTime now) const {
   const auto get_guarantee = [&](const Bucket& bucket) {
     const double pace_ratio = get_pace_ratio(static_cast<WorkClass>(&bucket - buckets_.data()));

@@ -65,6 +65,9 @@ class CoreScheduler {
   // Returns when the class has paid for its usage.
   MonotonicTime get_resume_time(WorkClass work_class, MonotonicTime now);
   double get_cpu_share(WorkClass work_class, MonotonicTime now) const;
+  // Returns the length at which one step in each iteration amply fills the class's share. Every
+  // reply waits for the slowest reactor, so longer steps cost more latency for the same work.
+  Duration get_step_duration(WorkClass work_class, MonotonicTime now) const;
   bool has_interactive_load(MonotonicTime now) const { return now < interactive_end_time_.load(); }
   ReadWaits get_read_waits() const { return {read_wait_count_, read_wait_duration_}; }
 
@@ -74,7 +77,7 @@ class CoreScheduler {
   // Suspends only if the class has exceeded its share.
   Task<> wait_for_turn(WorkClass work_class);
   // Runs `step` in a later callback, once it is the class's turn, and adds its CPU time to the
-  // usage. A step delays every request of the reactor, so it should take about 200 us.
+  // usage. A step delays every request of the reactor, so it should take at most about 200 us.
   Task<> run_step(WorkClass work_class, absl::FunctionRef<void()> step);
 
   double get_utilization() const { return load_meter_.get_utilization(reactor_.get_time()); }

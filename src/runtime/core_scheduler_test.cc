@@ -79,6 +79,17 @@ TEST_F(CoreSchedulerTest, CheckpointTakesNoSpareTimeAndDoesNotWaitAtFullBacklog)
   EXPECT_EQ(scheduler_.get_resume_time(Checkpoint, now_), now_);
 }
 
+TEST_F(CoreSchedulerTest, StepDurationFollowsShareAndIterationDuration) {
+  EXPECT_GE(scheduler_.get_step_duration(Rewrite, now_), 10ms);
+  serve_requests(10s, long_iteration);
+  const auto get_step_ratio = [&] {
+    return 1.0 * scheduler_.get_step_duration(Rewrite, now_) / long_iteration;
+  };
+  EXPECT_NEAR(get_step_ratio(), 2 * options.min_cpu_share, 0.01);
+  scheduler_.set_backlog(Rewrite, 1);
+  EXPECT_NEAR(get_step_ratio(), 2 * options.max_guaranteed_cpu_share, 0.01);
+}
+
 TEST_F(CoreSchedulerTest, BoundsSumOfGuaranteesWithoutStarvingAnyClass) {
   scheduler_.set_backlog(Transfer, 1);
   scheduler_.set_backlog(Rewrite, 1);

@@ -187,7 +187,7 @@ Task<absl::Status> Rewrite::copy_rows(SliceBuilder& builder, OverlappedJob& writ
       unreadable_input_index_ = scanner.get_slice_index();
       co_return status;
     }
-    if (builder.get_buffered_bytes() < core_.limits.batch_bytes) continue;
+    if (builder.get_buffered_bytes() < core_.get_batch_bytes(WorkClass::Rewrite)) continue;
     CO_RETURN_IF_ERROR(co_await write_job.wait_for_job());
     grant_write_credit(written_progress);
     write_job.start_job(builder.create_write_job());

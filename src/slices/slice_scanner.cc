@@ -1,24 +1,35 @@
 #include "slices/slice_scanner.h"
 
+#include <cmath>
+
 namespace hivegraph::slices {
 namespace {
 
-// A step takes about 200 us without a backlog, in which it copies this many bytes of pages.
-constexpr size_t min_step_bytes = 128 * kibibyte;
+// The bytes of pages that a step copies without a backlog.
+constexpr size_t min_step_bytes = 16 * kibibyte;
+constexpr size_t max_step_bytes = 128 * kibibyte;
+constexpr Duration copy_duration_per_kib = 3us;
 // Indexing or merging a delta takes about as long as copying this many bytes.
 constexpr size_t delta_cost_bytes = 96;
 // A tail that grows faster than steps can drain it is finished in one long step.
 constexpr size_t max_tail_round_count = 8;
 
 // A reactor runs one step in each iteration, so long iterations need longer steps to keep up.
-size_t get_step_bytes(const StoreCore& core) {
-  return min_step_bytes * static_cast<size_t>(1 + 4 * core.get_backlog());
+// Requests wait for the work that has no class.
+size_t get_step_bytes(const StoreCore& core, std::optional<WorkClass> work_class) {
+  const double backlog = core.get_backlog();
+  const size_t max_bytes = max_step_bytes * static_cast<size_t>(1 + 4 * backlog);
+  if (!work_class) return max_bytes;
+  const Duration duration =
+      core.reactor.get_scheduler().get_step_duration(*work_class, core.reactor.get_time());
+  const auto min_bytes =
+      static_cast<size_t>(std::lerp(min_step_bytes, max_bytes, backlog * backlog));
+  return std::clamp<size_t>(duration / copy_duration_per_kib * kibibyte, min_bytes, max_bytes);
 }
 
 // Consumes one step's deltas from the start of `bytes`, and visits those in `bounds`.
-void visit_first_deltas(const StoreCore& core, std::string_view& bytes, const KeyBounds& bounds,
+void visit_first_deltas(size_t step_bytes, std::string_view& bytes, const KeyBounds& bounds,
                         DeltaVisitor visit) {
-  const size_t step_bytes = get_step_bytes(core);
   const char* position = bytes.data();
   const char* const end = position + std::min(bytes.size(), step_bytes);
   std::array<Delta, DeltaIndex::max_group_size> group;
@@ -56,7 +67,7 @@ Task<absl::Status> visit_deltas(StoreCore& core, const SliceImage& image,
   Executor& executor =
       work_class ? core.directory.get_background_executor() : core.directory.get_read_executor();
   const KeyBounds bounds = image.get_bounds();
-  const size_t batch_bytes = core.limits.batch_bytes;
+  const size_t batch_bytes = core.get_batch_bytes(work_class);
   for (std::span chunks = image.chunks; !chunks.empty();) {
     std::string saved_bytes;
     std::string_view bytes;
@@ -70,21 +81,24 @@ Task<absl::Status> visit_deltas(StoreCore& core, const SliceImage& image,
       bytes = saved_bytes;
     }
     while (!bytes.empty()) {
-      co_await core.run_step(work_class, [&] { visit_first_deltas(core, bytes, bounds, visit); });
+      co_await core.run_step(work_class, [&] {
+        visit_first_deltas(get_step_bytes(core, work_class), bytes, bounds, visit);
+      });
     }
   }
   co_return absl::OkStatus();
 }
 
 Task<> drain_tail(StoreCore& core, ByteBuffer& tail, DeltaVisitor visit) {
+  const size_t step_bytes = get_step_bytes(core, /*work_class=*/std::nullopt);
   for (size_t round = 1; !tail.empty(); ++round) {
     const ByteBuffer deltas = std::move(tail);
     tail = {};
     std::string_view bytes = deltas.view();
-    visit_first_deltas(core, bytes, KeyBounds::get_unbounded(), visit);
+    visit_first_deltas(step_bytes, bytes, KeyBounds::get_unbounded(), visit);
     while (!bytes.empty()) {
       if (round < max_tail_round_count) co_await switch_to(core.reactor);
-      visit_first_deltas(core, bytes, KeyBounds::get_unbounded(), visit);
+      visit_first_deltas(step_bytes, bytes, KeyBounds::get_unbounded(), visit);
     }
   }
 }
@@ -119,7 +133,7 @@ Task<absl::Status> SliceScanner::scan_step(RowSink& sink) {
 }
 
 void SliceScanner::start_read(uint32_t first_page) {
-  next_end_page_ = base_->find_batch_end(first_page, end_page_, core_.limits.batch_bytes);
+  next_end_page_ = base_->find_batch_end(first_page, end_page_, core_.get_batch_bytes(work_class_));
   read_job_.start_job([base = base_, first_page, end_page = next_end_page_, window = next_window_] {
     return base->read_pages(first_page, end_page, *window);
   });
@@ -153,13 +167,13 @@ void SliceScanner::prefetch_next_pages() const {
 
 void SliceScanner::scan_loaded_pages(RowSink& sink) {
   const KeyBounds bounds = get_bounds();
-  const size_t step_bytes = get_step_bytes(core_);
+  const size_t step_bytes = get_step_bytes(core_, work_class_);
   const SliceImage& image = slices_[slice_index_];
   const size_t mean_delta_bytes =
       image.delta_bytes / std::max<size_t>(image.put_count + image.deletion_count, 1);
   // Writes can wait for each batch of a rewrite.
   const uint64_t max_scanned_bytes =
-      scanned_bytes_ + std::max(min_step_bytes, core_.limits.batch_bytes);
+      scanned_bytes_ + std::max(max_step_bytes, core_.limits.batch_bytes);
   for (size_t cost_bytes = 0;
        page_ < window_end_page_ && cost_bytes < step_bytes && scanned_bytes_ < max_scanned_bytes;) {
     const std::string_view bytes = base_->find_page(window_, page_);

@@ -32,7 +32,7 @@ class SliceScanner {
   size_t get_slice_index() const { return slice_index_; }
   // An estimate, of pages and deltas.
   uint64_t get_scanned_bytes() const { return scanned_bytes_; }
-  // Passes about 128 KiB of stored rows. The scan is done if `sink` ends it.
+  // Passes up to about 128 KiB of stored rows. The scan is done if `sink` ends it.
   Task<absl::Status> scan_step(RowSink& sink);
 
  private:

@@ -9,6 +9,7 @@ namespace {
 // Only address space. It exceeds the pages of any request, which has at most 10,000 rows.
 constexpr size_t max_cache_extension_bytes = 256 * mebibyte;
 
+constexpr size_t max_yielding_batch_bytes = 256 * kibibyte;
 // Beyond those of the widest read, these stay open whatever they need.
 constexpr size_t spare_open_slice_count = 3;
 // A delta costs like this many bytes of small ones, and an eighth of its own bytes.
@@ -153,6 +154,13 @@ size_t StoreCore::get_uncached_bytes() const {
 
 size_t StoreCore::get_memory_bytes() const {
   return get_uncached_bytes() + cache.get_resident_bytes();
+}
+
+// The thread that copies and checks a batch preempts a reactor, and the log's syncs wait for it.
+size_t StoreCore::get_batch_bytes(std::optional<WorkClass> work_class) const {
+  const bool can_yield = work_class == WorkClass::Rewrite && get_backlog() < 0.5 &&
+                         reactor.get_scheduler().has_interactive_load();
+  return can_yield ? std::min(limits.batch_bytes, max_yielding_batch_bytes) : limits.batch_bytes;
 }
 
 uint64_t StoreCore::get_delta_budget_bytes() const {

@@ -79,6 +79,8 @@ class StoreCore {
   void decay_reservations();
   size_t get_memory_bytes() const;
   uint64_t get_delta_budget_bytes() const;
+  // The size of the next background read or write. At most `limits.batch_bytes`.
+  size_t get_batch_bytes(std::optional<WorkClass> work_class) const;
   // 0 while the deltas are within their budgets, and 1 once writes should wait for rewrites.
   double get_backlog() const { return std::clamp(get_excess_ratio(), 0.0, 1.0); }
 
