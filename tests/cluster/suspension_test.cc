@@ -67,6 +67,24 @@ TEST_F(SuspensionTest, SecondSuspensionDoesNotEraseAnUndecidedOne) {
   EXPECT_LT(std::chrono::abs(get_cluster_time_offset() - offset - 14s), 100ms);
 }
 
+class SuspensionPhaseTest : public SuspensionTest, public testing::WithParamInterface<int> {};
+
+// At some phases of the checks, the first jump is decided before the second one is detected.
+TEST_P(SuspensionPhaseTest, TwoSuspensionsAddUp) {
+  create_cluster(3);
+  simulation_.run_for(GetParam() * 1ms);
+  const Duration offset = get_cluster_time_offset();
+  nodes_[2].runtime->pause();
+  for (const Duration duration : {12s, 2s}) {
+    for (const size_t index : {0, 1}) nodes_[index].machine.clock.jump_wall_time(duration);
+    simulation_.run_for(300ms);
+  }
+  simulation_.run_for(10s);
+  EXPECT_LT(std::chrono::abs(get_cluster_time_offset() - offset - 14s), 100ms);
+}
+
+INSTANTIATE_TEST_SUITE_P(DelaysMs, SuspensionPhaseTest, testing::Range(0, 250, 25));
+
 TEST_F(SuspensionTest, WriteSurvivesAJumpOfSomeWallClocks) {
   create_cluster(3);
   const Duration offset = get_cluster_time_offset();

@@ -144,6 +144,8 @@ void SuspensionDetector::finish_decision(bool was_suspended) {
     }
     endpoint_.observe_cluster_time(
         ClusterTime(reactor_.get_time().time_since_epoch() + last_jump_->cluster_offset));
+    // A further jump since the last check adds to this one.
+    offsets_.cluster_offset = std::max(offsets_.cluster_offset, last_jump_->cluster_offset);
   }
   on_decided_();
 }
