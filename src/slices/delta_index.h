@@ -12,6 +12,14 @@
 
 namespace hivegraph::slices {
 
+// Returns the keys that belong in `page`.
+inline KeyBounds get_page_bounds(const PageTable& table, uint32_t page) {
+  KeyBounds bounds = KeyBounds::get_unbounded();
+  if (page > 0) bounds.start = table.get_fence(page);
+  if (page + 1 < table.get_page_count()) bounds.end = table.get_fence(page + 1);
+  return bounds;
+}
+
 // The deltas of a slice, by page of its base, and the row count of each page. It is derived from
 // the slice's delta chunks, so it can be discarded at any time.
 //

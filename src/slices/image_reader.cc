@@ -17,13 +17,6 @@ void add_range(KeyRanges& ranges, const KeyBounds& bounds) {
   }
 }
 
-KeyBounds get_page_bounds(const PageTable& table, uint32_t page) {
-  KeyBounds bounds = KeyBounds::get_unbounded();
-  if (page > 0) bounds.start = table.get_fence(page);
-  if (page + 1 < table.get_page_count()) bounds.end = table.get_fence(page + 1);
-  return bounds;
-}
-
 absl::Status visit_chunks(SliceDirectory& directory, const SliceImage& slice,
                           DamagedChunks damaged_chunks,
                           absl::FunctionRef<void(std::string_view deltas)> visit) {

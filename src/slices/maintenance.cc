@@ -50,6 +50,7 @@ void Maintenance::sweep_slices() {
   // An operation that has waited since the last sweep could not renew what its retry will need.
   const bool has_long_wait = !previous_wait_token_.expired();
   if (!has_long_wait) close_idle_followers();
+  if (!core_.is_bulk_loading()) end_bulk_load();
   mark_slices_in_sparse_files();
   count_scrub_pass();
   core_.update_usage();
@@ -58,6 +59,17 @@ void Maintenance::sweep_slices() {
     previous_wait_token_ = std::exchange(core_.wait_token, std::make_shared<const bool>());
   }
   sweep_timer_->schedule_after(sweep_interval);
+}
+
+// Deltas that would exceed the ordinary budget keep that of the load until their rewrite.
+void Maintenance::end_bulk_load() {
+  core_.visit_slices([&](const std::shared_ptr<Slice>& slice) {
+    SliceImage& image = slice->image;
+    image.has_bulk_deltas &=
+        image.delta_bytes > core_.limits.max_slice_delta_bytes ||
+        compute_ratio(image.delta_bytes, image.base_bytes) > core_.options.delta_ratio;
+    slice->is_rewrite_requested |= image.has_bulk_deltas;
+  });
 }
 
 void Maintenance::count_scrub_pass() {
@@ -71,11 +83,11 @@ void Maintenance::count_scrub_pass() {
 void Maintenance::close_idle_followers() {
   core_.visit_slices([&](const std::shared_ptr<Slice>& slice) {
     if (slice->shard->get_role() == ShardRole::Follower &&
-        slice->last_read_number <= read_count_at_last_sweep_) {
+        slice->last_read_number <= core_.read_count_at_last_sweep) {
       slice->open = nullptr;
     }
   });
-  read_count_at_last_sweep_ = core_.read_count;
+  core_.read_count_at_last_sweep = core_.read_count;
 }
 
 // A delta file stays until every slice with a chunk in it has been rewritten, so slices that are
@@ -174,7 +186,7 @@ Task<bool> Maintenance::run_next_job() {
       co_return true;
     }
   }
-  if (rewritten_slices.empty() && !is_waiting_for_space()) {
+  if (rewritten_slices.empty() && !is_waiting_for_space() && !core_.is_bulk_loading()) {
     if (auto slice = choose_optional_rewrite()) rewritten_slices = {std::move(slice)};
   }
   if (!rewritten_slices.empty()) {
@@ -239,7 +251,7 @@ SliceList Maintenance::choose_due_rewrites() const {
 
 // Returns what a rewrite gains for each byte that it copies, or zero if it is not due.
 double Maintenance::get_rewrite_score(const Slice& slice) const {
-  const bool exceeds_budget = core_.usage.delta_bytes > core_.get_delta_budget_bytes();
+  const bool exceeds_budget = core_.get_budget_ratio(slice.image.has_bulk_deltas) > 1;
   const bool exceeds_memory =
       core_.usage.indexed_delta_bytes > core_.limits.get_index_limit_bytes();
   const MonotonicTime now = core_.reactor.get_time();

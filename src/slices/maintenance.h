@@ -26,6 +26,7 @@ class Maintenance {
   void count_scrub_pass();
   void close_idle_followers();
   void mark_slices_in_sparse_files();
+  void end_bulk_load();
 
   // Returns the undamaged slice with the highest positive score, or null.
   std::shared_ptr<Slice> find_best_slice(absl::FunctionRef<double(const Slice&)> get_score) const;
@@ -43,7 +44,6 @@ class Maintenance {
   WorkSignal signal_;
   std::unique_ptr<Timer> sweep_timer_;
   MonotonicTime pass_end_time_;  // The current pass covers the scrubs that are due before it.
-  uint64_t read_count_at_last_sweep_ = 0;
   std::weak_ptr<const bool> previous_wait_token_;
   // After a failure, rewrites pause until the first time, or the second if they would free space.
   MonotonicTime retry_time_ = MonotonicTime::min();

@@ -83,7 +83,8 @@ Task<> Prefetcher::run_worker(Worker& worker) {
 }
 
 bool Prefetcher::is_available(const std::shared_ptr<Slice>& slice) const {
-  return needs_prefetch(*slice) && std::ranges::count(workers_, slice, &Worker::slice) == 0;
+  return needs_prefetch(*slice) && core_.should_prefetch(*slice) &&
+         std::ranges::count(workers_, slice, &Worker::slice) == 0;
 }
 
 std::shared_ptr<Slice> Prefetcher::take_next_slice() {

@@ -220,9 +220,11 @@ void Rewrite::publish_outputs() {
   PrefetchStage prefetch_stage = PrefetchStage::Done;
   uint64_t last_read_number = 0;
   bool expected_large_rows = false;
+  bool has_bulk_deltas = false;
   MonotonicTime large_row_time = MonotonicTime::min();
   Duration large_row_delay{};
   for (const auto& input : inputs_) {
+    has_bulk_deltas |= input->image.has_bulk_deltas;
     expected_large_rows |= estimate_replaced_large_bytes(input->image) > 0;
     large_row_time = std::max(large_row_time, input->large_row_rewrite_time);
     large_row_delay = std::max(large_row_delay, input->large_row_rewrite_delay);
@@ -245,6 +247,7 @@ void Rewrite::publish_outputs() {
   for (const auto& output : outputs_) {
     output->large_row_rewrite_time = large_row_time;
     output->large_row_rewrite_delay = large_row_delay;
+    output->image.has_bulk_deltas = has_bulk_deltas && core_.is_bulk_loading();
     output->prefetch_stage = prefetch_stage;
     output->last_read_number = last_read_number;
     output->scrub_time = now + core_.options.scrub_interval;

@@ -6,6 +6,12 @@
 #include "slices/slice_loader.h"
 
 namespace hivegraph::slices {
+namespace {
+
+// A store without a batch for this long takes its bulk load to have ended.
+constexpr Duration max_bulk_batch_interval = 3s;
+
+}  // namespace
 
 ShardRows::ShardRows(StoreCore& core, SliceLoader& loader, ShardImage image)
     : core_(core), loader_(loader), id_(image.id) {
@@ -72,7 +78,7 @@ void ShardRows::set_role(ShardRole role) {
 
 bool ShardRows::is_warm() const {
   const auto is_prefetched = [&](const std::shared_ptr<Slice>& slice) {
-    return slice->prefetch_stage == PrefetchStage::Done || !core_.options.prefetches_pages;
+    return slice->prefetch_stage == PrefetchStage::Done || !core_.should_prefetch(*slice);
   };
   return role_ == ShardRole::Leader && std::ranges::all_of(slices_, [&](const SliceList& slices) {
            return std::ranges::all_of(slices, is_prefetched);
@@ -80,21 +86,52 @@ bool ShardRows::is_warm() const {
 }
 
 void ShardRows::apply_batch(const storage::MutationBatch& batch) {
-  const KeyBounds bounds{range_.start, range_.end};
   size_t added_bytes = 0;
+  Slice* slice = nullptr;
   batch.visit_mutations([&](const storage::Mutation& mutation) {
-    HIVEGRAPH_CHECK(bounds.contains(mutation.key) && mutation.key.size() <= max_key_size_bytes &&
+    bool is_in_range = slice != nullptr && slice->family == mutation.family &&
+                       slice->get_bounds().contains(mutation.key);
+    if (!is_in_range && KeyBounds{range_.start, range_.end}.contains(mutation.key)) {
+      const SliceList& slices = slices_[mutation.family];
+      slice = slices[find_slice(slices, mutation.key)].get();
+      is_in_range = true;
+      if (batch.is_bulk_load()) prepare_bulk_slice(*slice);
+    }
+    HIVEGRAPH_CHECK(is_in_range && mutation.key.size() <= max_key_size_bytes &&
                         mutation.value.size() <= max_value_size_bytes,
                     "shard {} cannot hold key '{}' of {} bytes with a value of {} bytes", id_,
                     absl::CHexEscape(std::string(mutation.key.substr(0, 64))), mutation.key.size(),
                     mutation.value.size());
     const Delta delta{mutation.key, mutation.is_deletion ? std::string_view() : mutation.value,
                       mutation.is_deletion};
-    const SliceList& slices = slices_[mutation.family];
-    slices[find_slice(slices, delta.key)]->append_delta(delta);
+    slice->append_delta(delta);
     added_bytes += delta.get_encoded_size();
   });
+  if (batch.is_bulk_load()) {
+    core_.usage.bulk_delta_bytes += added_bytes;
+    core_.bulk_load_end_time = core_.reactor.get_time() + max_bulk_batch_interval;
+  }
   core_.record_applied_bytes(added_bytes);
+}
+
+// Indexing a delta costs more than all its other work, so a slice without recent reads closes.
+void ShardRows::prepare_bulk_slice(Slice& slice) {
+  slice.image.has_bulk_deltas = true;
+  if (!slice.open || slice.last_read_number > core_.read_count_at_last_sweep) return;
+  slice.open = nullptr;
+  slice.prefetch_stage = PrefetchStage::Open;
+}
+
+bool ShardRows::request_bulk_rewrites() {
+  bool has_requests = false;
+  for (const auto& slice : slices_[RowFamily::Packed]) {
+    const SliceImage& image = slice->image;
+    if (slice->open || !image.has_bulk_deltas || image.delta_bytes <= image.base_bytes / 4)
+      continue;
+    if (!std::exchange(slice->is_rewrite_requested, true)) core_.schedule_usage_update();
+    has_requests = true;
+  }
+  return has_requests;
 }
 
 void ShardRows::wait_for_load(Callback<> on_loaded) {

@@ -54,6 +54,9 @@ class ShardRows final : public storage::RowReader {
   ShardSize estimate_size() const;
   // Rewrites the slices that make the size uncertain, soon.
   void request_rewrites();
+  // Likewise for the closed slices with many deltas of a bulk load, which cost less to rewrite than
+  // to index. Returns whether there are any.
+  bool request_bulk_rewrites();
   size_t get_slice_count() const;
 
   ShardRole get_role() const { return role_; }
@@ -133,6 +136,7 @@ class ShardRows final : public storage::RowReader {
   };
   enum class CountMode : uint8_t { Exact, Estimate };
 
+  void prepare_bulk_slice(Slice& slice);
   void adopt_slice(Slice& slice);
   void assign_image(ShardImage image);
   void retire_slices();

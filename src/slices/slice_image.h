@@ -63,6 +63,9 @@ struct SliceImage {
   std::vector<DeltaChunk> chunks;
   bool is_clipped = false;  // Whether the base can have rows outside `range`.
 
+  // A hint that is not stored: the deltas are mostly the runs of a bulk load, and have its budget.
+  bool has_bulk_deltas = false;
+
   // These describe only `range`. A split makes them estimates.
   uint64_t base_bytes = 0;
   uint64_t base_row_count = 0;

@@ -11,6 +11,7 @@ constexpr size_t max_step_bytes = 128 * kibibyte;
 constexpr Duration copy_duration_per_kib = 3us;
 // Indexing or merging a delta takes about as long as copying this many bytes.
 constexpr size_t delta_cost_bytes = 96;
+constexpr size_t run_delta_cost_bytes = 32;  // In SortedRuns.
 // A tail that grows faster than steps can drain it is finished in one long step.
 constexpr size_t max_tail_round_count = 8;
 
@@ -146,11 +147,17 @@ Task<absl::Status> SliceScanner::open_slice() {
         return BaseFile::open(core_.directory, image.page_table);
       }));
   const PageTable& table = base->get_table();
-  index_.emplace(table);
-  CO_RETURN_IF_ERROR(co_await visit_deltas(
-      core_, image, work_class_,
-      [&](std::span<const Delta> deltas) { index_->add_deltas(table, deltas); }));
   const KeyBounds bounds = get_bounds();
+  // Runs must hold no delta before the scanned pages.
+  if (image.has_bulk_deltas && bounds.start == image.range.start) {
+    runs_.emplace();
+  } else {
+    index_.emplace(table);
+  }
+  CO_RETURN_IF_ERROR(
+      co_await visit_deltas(core_, image, work_class_, [&](std::span<const Delta> deltas) {
+        runs_ ? runs_->add_deltas(deltas) : index_->add_deltas(table, deltas);
+      }));
   page_ = window_end_page_ = table.find_page(bounds.start);
   end_page_ = table.find_last_page(page_, bounds.end) + 1;
   base_ = std::move(base);
@@ -165,40 +172,62 @@ void SliceScanner::prefetch_next_pages() const {
   prefetch_bytes(base_->find_page(window_, page_ + 1).data(), block_size_bytes);
 }
 
+std::optional<size_t> SliceScanner::merge_index_leaf(const char* page, RowSink& sink) {
+  if (leaf_ == 0) prefetch_next_pages();
+  const auto result =
+      index_->scan_leaf(page_, leaf_, page, get_bounds(), KeyOrder::Ascending, sink);
+  if (!result.is_complete) return std::nullopt;
+  if (++leaf_ == index_->get_leaf_count(page_)) {
+    leaf_ = 0;
+    index_->discard_deltas(page_++);
+  }
+  return result.merged_delta_count;
+}
+
+std::optional<size_t> SliceScanner::merge_runs(const char* page, size_t max_delta_count,
+                                               RowSink& sink) {
+  const KeyBounds bounds = get_bounds().intersect_with(get_page_bounds(base_->get_table(), page_));
+  const auto result = runs_->merge_page(PageView(page), bounds, max_delta_count, sink);
+  if (result.is_ended_by_sink) return std::nullopt;
+  leaf_ = result.is_page_complete ? 0 : leaf_ + 1;
+  page_ += result.is_page_complete ? 1 : 0;
+  return result.delta_count;
+}
+
 void SliceScanner::scan_loaded_pages(RowSink& sink) {
-  const KeyBounds bounds = get_bounds();
   const size_t step_bytes = get_step_bytes(core_, work_class_);
   const SliceImage& image = slices_[slice_index_];
   const size_t mean_delta_bytes =
       image.delta_bytes / std::max<size_t>(image.put_count + image.deletion_count, 1);
+  const size_t cost_bytes_per_delta =
+      std::max(runs_ ? run_delta_cost_bytes : delta_cost_bytes, mean_delta_bytes);
   // Writes can wait for each batch of a rewrite.
   const uint64_t max_scanned_bytes =
       scanned_bytes_ + std::max(max_step_bytes, core_.limits.batch_bytes);
   for (size_t cost_bytes = 0;
        page_ < window_end_page_ && cost_bytes < step_bytes && scanned_bytes_ < max_scanned_bytes;) {
     const std::string_view bytes = base_->find_page(window_, page_);
+    const size_t remaining_bytes = step_bytes - cost_bytes;
     if (leaf_ == 0) {
       if (on_page_) on_page_(slice_index_, page_);
       cost_bytes += bytes.size();
       scanned_bytes_ += bytes.size();
     }
-    if (leaf_ == 0) prefetch_next_pages();
-    const auto result = index_->scan_leaf(page_, leaf_, bytes.empty() ? nullptr : bytes.data(),
-                                          bounds, KeyOrder::Ascending, sink);
-    if (!result.is_complete) {
+    const char* const page = bytes.empty() ? nullptr : bytes.data();
+    const std::optional<size_t> delta_count =
+        runs_ ? merge_runs(page, (remaining_bytes / cost_bytes_per_delta) + 1, sink)
+              : merge_index_leaf(page, sink);
+    if (!delta_count) {
       slice_index_ = slices_.size();
       return;
     }
-    cost_bytes += result.merged_delta_count * std::max(delta_cost_bytes, mean_delta_bytes);
-    scanned_bytes_ += result.merged_delta_count * mean_delta_bytes;
-    if (++leaf_ == index_->get_leaf_count(page_)) {
-      leaf_ = 0;
-      index_->discard_deltas(page_++);
-    }
+    cost_bytes += *delta_count * cost_bytes_per_delta;
+    scanned_bytes_ += *delta_count * mean_delta_bytes;
   }
   if (page_ < end_page_) return;
   base_ = nullptr;
   index_.reset();
+  runs_.reset();
   ++slice_index_;
 }
 

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "slices/overlapped_job.h"
+#include "slices/sorted_runs.h"
 #include "slices/store_core.h"
 
 namespace hivegraph::slices {
@@ -40,6 +41,10 @@ class SliceScanner {
   void start_read(uint32_t first_page);
   void prefetch_next_pages() const;
   void scan_loaded_pages(RowSink& sink);
+  // Both pass a part of the current page, advance, and return its delta count, or nullopt if `sink`
+  // has ended the scan.
+  std::optional<size_t> merge_index_leaf(const char* page, RowSink& sink);
+  std::optional<size_t> merge_runs(const char* page, size_t max_delta_count, RowSink& sink);
   KeyBounds get_bounds() const;
 
   StoreCore& core_;
@@ -50,9 +55,11 @@ class SliceScanner {
 
   size_t slice_index_ = 0;
   std::shared_ptr<const BaseFile> base_;  // Null until the slice is open.
+  // The deltas of the open slice are in one of these.
   std::optional<DeltaIndex> index_;
+  std::optional<SortedRuns> runs_;
   uint32_t page_ = 0;
-  size_t leaf_ = 0;
+  size_t leaf_ = 0;  // Or the number of the page's parts that were merged with `runs_`.
   uint32_t end_page_ = 0;
   FileWindow window_;
   uint32_t window_end_page_ = 0;

@@ -33,6 +33,7 @@ uint64_t StoreLimits::get_weighted_base_bytes(const SliceImage& image) const {
 }
 
 uint64_t StoreLimits::get_delta_limit_bytes(const SliceImage& image) const {
+  if (image.has_bulk_deltas) return std::min(4 * max_slice_delta_bytes, memory_bytes / 16);
   return std::clamp<uint64_t>(get_weighted_base_bytes(image) / max_row_weight,
                               max_slice_delta_bytes,
                               std::min(slice.max_base_bytes, memory_bytes / 32));
@@ -77,6 +78,7 @@ void StoreCore::update_usage() {
     // No rewrite can fold the deltas of a damaged shard, so they must not hold up other shards.
     if (!slice->shard->is_damaged()) {
       usage.delta_bytes += image.delta_bytes;
+      if (image.has_bulk_deltas) usage.bulk_delta_bytes += image.delta_bytes;
       usage.max_slice_delta_bytes = std::max(usage.max_slice_delta_bytes, image.delta_bytes);
       usage.max_slice_delta_ratio =
           std::max(usage.max_slice_delta_ratio,
@@ -171,10 +173,22 @@ uint64_t StoreCore::get_delta_budget_bytes() const {
                             limits.memory_bytes / 2);
 }
 
+// The next batch of a bulk load would close the slice again, unless requests read it.
+bool StoreCore::should_prefetch(const Slice& slice) const {
+  return options.prefetches_pages &&
+         (!slice.image.has_bulk_deltas || reactor.get_scheduler().has_interactive_load());
+}
+
+double StoreCore::get_budget_ratio(bool is_bulk) const {
+  return is_bulk
+             ? compute_ratio(usage.bulk_delta_bytes, limits.get_bulk_budget_bytes())
+             : compute_ratio(usage.delta_bytes - usage.bulk_delta_bytes, get_delta_budget_bytes());
+}
+
 double StoreCore::get_excess_ratio() const {
   // Twice the limit of the index would exceed that of the open slices, and close some.
   return std::max(
-      {compute_ratio(usage.delta_bytes, get_delta_budget_bytes()) - 1,
+      {get_budget_ratio(/*is_bulk=*/false) - 1, get_budget_ratio(/*is_bulk=*/true) - 1,
        2 * (compute_ratio(usage.indexed_delta_bytes, limits.get_index_limit_bytes()) - 1),
        usage.max_slice_delta_ratio - 1});
 }

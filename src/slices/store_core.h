@@ -34,6 +34,9 @@ struct StoreLimits {
   size_t get_index_limit_bytes() const { return memory_bytes / 6; }
   // Beyond this, the least recently read slices are closed.
   size_t get_open_limit_bytes() const { return memory_bytes / 2; }
+  // No read needs the deltas of a bulk load in memory, so more of them can share the cost of a
+  // rewrite. See journal/bulk-import-server.md.
+  size_t get_bulk_budget_bytes() const { return memory_bytes / 2; }
   size_t get_load_limit_bytes() const { return std::min(memory_bytes / 128, 2 * mebibyte); }
 
   // The size by which the slice adds to the delta budget. With deltas, it includes the fixed cost
@@ -81,6 +84,10 @@ class StoreCore {
   uint64_t get_delta_budget_bytes() const;
   // The size of the next background read or write. At most `limits.batch_bytes`.
   size_t get_batch_bytes(std::optional<WorkClass> work_class) const;
+  // Of the deltas of bulk loads, or of the others, to their budget.
+  double get_budget_ratio(bool is_bulk) const;
+  bool should_prefetch(const Slice& slice) const;
+  bool is_bulk_loading() const { return reactor.get_time() < bulk_load_end_time; }
   // 0 while the deltas are within their budgets, and 1 once writes should wait for rewrites.
   double get_backlog() const { return std::clamp(get_excess_ratio(), 0.0, 1.0); }
 
@@ -114,6 +121,9 @@ class StoreCore {
   PageCache cache;
   absl::btree_map<ShardId, std::unique_ptr<ShardRows>> shards;
   uint64_t read_count = 0;
+  uint64_t read_count_at_last_sweep = 0;
+  // Until then, further batches of a bulk load are expected.
+  MonotonicTime bulk_load_end_time = MonotonicTime::min();
   // The distinct slices that have been read since the last retry of an operation began.
   size_t retried_slice_count = 0;
   uint64_t read_count_before_retry = 0;

@@ -52,6 +52,7 @@ struct StoreUsage {
 
   uint64_t base_bytes = 0;
   uint64_t delta_bytes = 0;
+  uint64_t bulk_delta_bytes = 0;     // A part of `delta_bytes`. See SliceImage::has_bulk_deltas.
   uint64_t weighted_base_bytes = 0;  // See StoreLimits::get_weighted_base_bytes().
   uint64_t max_slice_delta_bytes = 0;
   double max_slice_delta_ratio = 0;  // To the limit of that slice.

@@ -125,10 +125,17 @@ class MutationBatch {
     store_bytes(store_bytes(output, mutation.key), mutation.value);
   }
 
+  // A hint that the rows are long ascending runs, that more follow, and that no read awaits them.
+  void mark_bulk_load() { is_bulk_load_ = true; }
+
   // The remaining calls are for the store.
 
+  bool is_bulk_load() const { return is_bulk_load_; }
   bool empty() const { return bytes_.empty(); }
-  void clear() { bytes_.clear(); }
+  void clear() {
+    bytes_.clear();
+    is_bulk_load_ = false;
+  }
   std::string_view get_bytes() const { return bytes_.view(); }
 
   // Consumes the next mutation of `input`, which reads get_bytes().
@@ -151,6 +158,7 @@ class MutationBatch {
   static_assert(sizeof(Header) == 8);
 
   ByteBuffer bytes_;
+  bool is_bulk_load_ = false;
 };
 
 }  // namespace hivegraph::storage

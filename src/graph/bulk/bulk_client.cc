@@ -199,17 +199,19 @@ Task<absl::StatusOr<StepReply>> BulkClient::run_pass(PassRequest request) const 
   });
 }
 
-Task<absl::StatusOr<std::vector<std::string>>> BulkClient::list_boundaries() const {
+Task<absl::StatusOr<BulkClient::Layout>> BulkClient::fetch_layout() const {
+  size_t unsettled_count = 0;
   absl::btree_set<std::string> keys{kv::get_key_space_range(key_space_prefix).start};
   const auto format_step = [](const std::string& /*end_key*/) {
     return format_bulk_message(BulkMessageKind::Describe, false);
   };
   const auto receive_step = [&](const StepReply& reply) {
     keys.insert(reply.next_key);
+    unsettled_count += reply.is_unsettled ? 1 : 0;
     return true;
   };
   CO_RETURN_IF_ERROR(co_await walk_shards(format_step, receive_step));
-  co_return std::vector(keys.begin(), keys.end());
+  co_return Layout{{keys.begin(), keys.end()}, unsettled_count};
 }
 
 }  // namespace hivegraph::graph

@@ -36,8 +36,12 @@ class BulkClient {
   // has found an edge.
   Task<absl::StatusOr<StepReply>> set_fence(FenceCommand command) const;
   Task<absl::StatusOr<StepReply>> run_pass(PassRequest request) const;
-  // Returns the boundaries of the graph's shards, with both ends of the key space.
-  Task<absl::StatusOr<std::vector<std::string>>> list_boundaries() const;
+
+  struct Layout {
+    std::vector<std::string> boundaries;  // Of the graph's shards, with both ends of the key space.
+    size_t unsettled_shard_count = 0;     // See StepReply.
+  };
+  Task<absl::StatusOr<Layout>> fetch_layout() const;
 
   // Runs `start_task` for each index below `count`, as many at a time as occupy the cluster.
   // Returns the first error, after which it starts no more.

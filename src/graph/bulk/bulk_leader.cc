@@ -18,6 +18,8 @@ constexpr size_t paced_command_size_bytes = 16 * kibibyte;
 // rewrites. See journal/bulk-import-server.md.
 constexpr Duration cpu_time_per_row_byte = 30ns;
 constexpr Duration max_pacing_delay = 1s;
+// Placement starts to move a sub-partition within this time of its split or its last move.
+constexpr Duration settlement_duration = 3500ms;
 
 absl::Status check_open(const BulkState& state, EdgeType type) {
   if (!state.is_closed(type)) return absl::OkStatus();
@@ -31,6 +33,17 @@ void write_group(ShardState& state, const RowsCommand& command, const RowGroup& 
   const bool is_inside = section.is_vertex_inside(range);
   const bool has_values = has_row_value(group.kind);
   if (has_values) state.property_types.types.insert(command.type);
+  if (is_inside && !has_values && group.kind != RowKind::Index) {
+    // The suffixes are already those of the keys.
+    std::array<char, position_key_size_bytes> key;
+    char* const suffix = store_bytes(key.data(), section.get_start_key());
+    for (size_t offset = RowBatchBuilder::group_header_size_bytes; offset < group.bytes.size();
+         offset += link_size_bytes) {
+      std::memcpy(suffix, &group.bytes[offset], link_size_bytes);
+      batch.add_mutation({storage::RowFamily::Packed, command.is_deletion, view_bytes(key)});
+    }
+    return;
+  }
   group.visit_rows([&](Link link, std::string_view value) {
     if (!is_inside && !range.contains(get_row_key(section, link).view())) return;
     if (!has_values) return write_link_row(batch, section, link, !command.is_deletion);
@@ -42,6 +55,7 @@ void write_group(ShardState& state, const RowsCommand& command, const RowGroup& 
 absl::StatusOr<std::string> apply_rows(ShardState& state, const RowsCommand& command,
                                        storage::MutationBatch& batch) {
   RETURN_IF_ERROR(state.bulk.check_fence(command.type, command.fence));
+  batch.mark_bulk_load();
   visit_groups(command.batch,
                [&](const RowGroup& group) { write_group(state, command, group, batch); });
   return encode(state.shard.get_descriptor().range);
@@ -88,6 +102,11 @@ void apply_bulk_command(ShardState& state, std::string_view command, const kv::R
   state.shard.send_reply(*responder, *reply);
 }
 
+bool has_loaded_rows(std::string_view command) {
+  return get_bulk_message_kind(command) == BulkMessageKind::WriteRows &&
+         parse_bulk_message<RowsCommand>(command).fence.phase == FencePhase::Loading;
+}
+
 absl::Status admit_read(const BulkState& state, const kv::Request& request) {
   const auto kind = load_value<ReadKind>(request.payload.data());
   if (kind == ReadKind::Probe || kind == ReadKind::RevokeSeal || kind == ReadKind::Losses ||
@@ -131,8 +150,8 @@ std::optional<std::string> prepare_loaded_list_split(const ShardState& state,
 }
 
 // The requests of an earlier leader's driver can still arrive, so each run takes a new step.
-BulkLeader::BulkLeader(ShardState& state, ReactorContext& context)
-    : state_(state), context_(context) {
+BulkLeader::BulkLeader(ShardState& state, ReactorContext& context, SplitPolicy& split_policy)
+    : state_(state), context_(context), split_policy_(split_policy) {
   for (const auto& [type, run] : state.bulk.get_runs()) {
     if (!needs_driver(run.state)) continue;
     drivers_[type].step = run.step;
@@ -215,6 +234,15 @@ Task<> BulkLeader::propose_paced_rows(std::string bytes, kv::Responder responder
   }
 }
 
+bool BulkLeader::is_unsettled() {
+  const kv::ShardDescriptor& shard = state_.shard.get_descriptor();
+  if (shard.range.start.size() != position_key_size_bytes) return false;
+  const MonotonicTime now = context_.reactor.get_time();
+  if (std::exchange(configuration_, shard.configuration) != shard.configuration) change_time_ = now;
+  return now < change_time_ + settlement_duration &&
+         context_.router.get_routes().list_nodes().size() > shard.configuration.members.size();
+}
+
 BulkRun BulkLeader::find_run(std::optional<EdgeType> type) const {
   for (const auto& [run_type, run] : state_.bulk.get_runs()) {
     if (type ? run_type == *type : run.is_active()) return run;
@@ -231,12 +259,13 @@ void BulkLeader::execute_read(const kv::Request& request) {
           request.responder,
           encode(find_run(parse_bulk_message<std::optional<EdgeType>>(request.payload))));
     case BulkMessageKind::Describe:
-      return shard.send_reply(request.responder, encode(StepReply{range.end}));
+      return shard.send_reply(request.responder, encode(StepReply{.next_key = range.end,
+                                                                  .is_unsettled = is_unsettled()}));
     case BulkMessageKind::Split:
       if (request.key != range.start) shard.request_split(request.key);
       return shard.send_reply(request.responder, encode(range));
     default:
-      return start_shard_pass(state_, context_, lifetime_, request);
+      return start_shard_pass(state_, context_, split_policy_, lifetime_, request);
   }
 }
 

@@ -9,6 +9,7 @@
 #include "graph/bulk/bulk_messages.h"
 #include "graph/reactor_context.h"
 #include "graph/shard/shard_state.h"
+#include "graph/shard/split_policy.h"
 #include "runtime/task.h"
 
 namespace hivegraph::graph {
@@ -16,7 +17,7 @@ namespace hivegraph::graph {
 // Serves the requests of bulk loads while its replica serves, and drives the runs that it records.
 class BulkLeader {
  public:
-  BulkLeader(ShardState& state, ReactorContext& context);
+  BulkLeader(ShardState& state, ReactorContext& context, SplitPolicy& split_policy);
 
   void receive_write(const kv::Request& request);
   void execute_read(const kv::Request& request);
@@ -32,11 +33,16 @@ class BulkLeader {
   void receive_rows(const kv::Request& request);
   Task<> propose_paced_rows(std::string bytes, kv::Responder responder, Duration delay);
   void propose_update(const RunUpdate& update);
+  bool is_unsettled();
   BulkRun find_run(std::optional<EdgeType> type) const;
 
   ShardState& state_;
   ReactorContext& context_;
+  SplitPolicy& split_policy_;
   absl::btree_map<EdgeType, Driver> drivers_;
+  // The members that is_unsettled() has seen last, and since when.
+  raft::Configuration configuration_ = state_.shard.get_descriptor().configuration;
+  MonotonicTime change_time_ = context_.reactor.get_time();
   Lifetime lifetime_;
 };
 
@@ -44,6 +50,10 @@ class BulkLeader {
 // replica serves.
 void apply_bulk_command(ShardState& state, std::string_view command, const kv::Responder* responder,
                         storage::MutationBatch& batch, BulkLeader* leader);
+
+// Whether `command`, which has the marker, holds a client's rows. Checking the sizes of their lists
+// would keep their slices open, so the pass does that.
+bool has_loaded_rows(std::string_view command);
 
 // Returns Unavailable if a bulk load has closed the type of `request`, an ordinary one.
 absl::Status admit_read(const BulkState& state, const kv::Request& request);

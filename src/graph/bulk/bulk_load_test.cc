@@ -395,5 +395,20 @@ TEST(SplitPlannerTest, ConvergesToPartsBelowBothLimits) {
   EXPECT_LE(boundaries.size(), 2 * 38);
 }
 
+TEST(SplitPlannerTest, PredictsTheMultipleThatItsSplitsCause) {
+  std::vector<EdgeSample> samples{{test_type, /*weight=*/100}};
+  for (uint64_t index = 1; index <= 8000; ++index) {
+    samples[0].edges.push_back({VertexId{index}, VertexId{0}, index});
+  }
+  const SplitPlanner planner({.split_link_count = 10'000}, /*split_size_bytes=*/1024 * mebibyte,
+                             samples);
+  const KeyRange key_space = kv::get_key_space_range(key_space_prefix);
+  // A multiple of 8 calls for 15 sub-partitions, which raise it to 12. One of 10 calls for 12.
+  const size_t multiple = planner.predict_split_multiple({key_space.start, key_space.end}, 1);
+  EXPECT_GE(multiple, 8);
+  EXPECT_LE(multiple, 10);
+  EXPECT_EQ(planner.predict_split_multiple({key_space.start, key_space.end}, 100), 1);
+}
+
 }  // namespace
 }  // namespace hivegraph::graph

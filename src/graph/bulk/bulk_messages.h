@@ -77,6 +77,7 @@ struct StepReply {
   bool has_edges = false;
   bool needs_repair = false;
   bool records_changes = false;
+  bool is_unsettled = false;  // For Describe: placement can be about to move this sub-partition.
   uint64_t edge_count = 0;
   uint64_t duplicate_count = 0;
   std::vector<uint64_t> long_list_hashes;  // Can repeat.

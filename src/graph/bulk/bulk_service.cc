@@ -7,6 +7,7 @@ namespace hivegraph::graph {
 namespace {
 
 constexpr Duration split_poll_interval = 20ms;
+constexpr Duration move_poll_interval = 200ms;
 
 // Returns the time by which a part of an operation must end, so that the rest has time too.
 MonotonicTime get_midpoint(const Reactor& reactor, MonotonicTime deadline) {
@@ -97,17 +98,23 @@ Task<absl::StatusOr<uint64_t>> BulkService::split_shards(std::vector<EdgeSample>
   const SplitPlanner planner = co_await run_job(
       executor, reactor, [&] { return SplitPlanner(context_.options, split_size_bytes, samples); });
   const BulkClient client(context_, deadline);
+  std::optional<size_t> multiple;
   while (true) {
-    CO_ASSIGN_OR_RETURN(const auto boundaries, co_await client.list_boundaries());
-    const size_t multiple = kv::compute_split_multiple(
-        boundaries.size(), context_.router.get_router_count(), context_.options.max_split_multiple);
-    const std::vector<std::string> keys = co_await run_job(
-        executor, reactor, [&] { return planner.choose_split_keys(boundaries, multiple); });
-    if (keys.empty()) break;
-    if (reactor.get_time() >= end_time) co_return keys.size();
+    CO_ASSIGN_OR_RETURN(const BulkClient::Layout layout, co_await client.fetch_layout());
+    const size_t reactor_count = context_.router.get_router_count();
+    const std::vector<std::string> keys = co_await run_job(executor, reactor, [&] {
+      if (!multiple) multiple = planner.predict_split_multiple(layout.boundaries, reactor_count);
+      const size_t current_multiple = kv::compute_split_multiple(
+          layout.boundaries.size() - 1, reactor_count, context_.options.max_split_multiple);
+      return planner.choose_split_keys(layout.boundaries, std::max(*multiple, current_multiple));
+    });
+    // An empty sub-partition moves at almost no cost.
+    const size_t due_count = keys.size() + layout.unsettled_shard_count;
+    if (due_count == 0) break;
+    if (reactor.get_time() >= end_time) co_return due_count;
     CO_RETURN_IF_ERROR(co_await client.run_tasks(
         keys.size(), [&](size_t index) { return request_split(client, keys[index]); }));
-    co_await sleep_for(reactor, split_poll_interval);
+    co_await sleep_for(reactor, keys.empty() ? move_poll_interval : split_poll_interval);
   }
   for (const EdgeSample& sample : samples) {
     CO_RETURN_IF_ERROR(

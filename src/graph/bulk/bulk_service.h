@@ -26,7 +26,7 @@ class BulkService {
   RunResult abort_run(EdgeType type, MonotonicTime deadline);
 
   // Splits the shards that the loading runs of `samples` would make split. Returns how many splits
-  // are still due. `executor` runs the computation.
+  // and moves are still due. `executor` runs the computation.
   Task<absl::StatusOr<uint64_t>> split_shards(std::vector<EdgeSample> samples,
                                               size_t split_size_bytes, Executor& executor,
                                               MonotonicTime deadline);

@@ -119,10 +119,11 @@ class ListFinisher {
 // One request. Each of its waits is dropped, which destroys it, if the replica stops serving.
 class ShardPass {
  public:
-  ShardPass(ShardState& state, ReactorContext& context, const Lifetime& lifetime,
-            const kv::Request& request)
+  ShardPass(ShardState& state, ReactorContext& context, SplitPolicy& split_policy,
+            const Lifetime& lifetime, const kv::Request& request)
       : state_(state),
         context_(context),
+        split_policy_(split_policy),
         lifetime_(lifetime),
         key_(request.key),
         payload_(request.payload),
@@ -224,12 +225,15 @@ class ShardPass {
 
   // Scans packed rows up to `end_key`. It passes each section to `start_section`, and its links to
   // `add_link` for as long as both return true. It lowers `end_key` to the start of a list once it
-  // has visited many rows or `is_full` returns true.
+  // has visited many rows or `is_full` returns true. It notes the type's lists that are not short.
   Task<> scan_lists(std::string& end_key, auto start_section, auto add_link, auto is_full) {
+    const size_t candidate_count =
+        std::min<size_t>(max_ignored_row_count, state_.options.split_link_count);
     Section section = Section::from_key("");
     bool is_needed = false;
     size_t row_count = 0;
     size_t ignored_count = 0;
+    size_t section_row_count = 0;
     co_await scan_rows(RowFamily::Packed, end_key, [&](std::string_view key, std::string_view) {
       ++row_count;
       if (std::memcmp(key.data(), section.get_start_key().data(), section_key_size_bytes) != 0) {
@@ -241,7 +245,10 @@ class ShardPass {
           return RowVisit::Stop;
         }
         is_needed = start_section(section);
-        ignored_count = 0;
+        ignored_count = section_row_count = 0;
+      }
+      if (++section_row_count == candidate_count && has_type(section)) {
+        split_candidates_.push_back(section);
       }
       is_needed = is_needed && add_link(get_row_link(key));
       return is_needed || ++ignored_count < max_ignored_row_count ? RowVisit::Continue
@@ -283,6 +290,12 @@ class ShardPass {
         [&](Link link) { return finisher.add_link(link); },
         [&] { return finisher.changes.get_size_bytes() >= max_written_bytes; });
     finisher.finish_list();
+    co_await read_each(split_candidates_.size(), [&](size_t index) {
+      const Section& section = split_candidates_[index];
+      const auto link_count = SectionRows(state_.shard.get_rows(), section).estimate_link_count();
+      if (link_count > state_.options.split_link_count) split_policy_.add_candidate(section);
+      return link_count.has_value();
+    });
     reply.edge_count = finisher.changes.edge_count;
     reply.duplicate_count = finisher.changes.duplicate_count;
     co_return co_await write_changes(finisher.changes);
@@ -422,6 +435,7 @@ class ShardPass {
 
   ShardState& state_;
   ReactorContext& context_;
+  SplitPolicy& split_policy_;
   const Lifetime& lifetime_;
   std::string key_;
   std::string payload_;
@@ -429,6 +443,7 @@ class ShardPass {
   MonotonicTime deadline_;
   EdgeType type_{};
   BulkFence fence_;
+  std::vector<Section> split_candidates_;
 };
 
 }  // namespace
@@ -441,9 +456,9 @@ StepReply describe_shard(const ShardState& state, EdgeType type) {
           .records_changes = state.changes.get_retention().is_enabled()};
 }
 
-void start_shard_pass(ShardState& state, ReactorContext& context, const Lifetime& lifetime,
-                      const kv::Request& request) {
-  spawn_task(ShardPass::serve_request({state, context, lifetime, request}));
+void start_shard_pass(ShardState& state, ReactorContext& context, SplitPolicy& split_policy,
+                      const Lifetime& lifetime, const kv::Request& request) {
+  spawn_task(ShardPass::serve_request({state, context, split_policy, lifetime, request}));
 }
 
 }  // namespace hivegraph::graph

@@ -9,6 +9,7 @@
 #include "graph/bulk/bulk_messages.h"
 #include "graph/reactor_context.h"
 #include "graph/shard/shard_state.h"
+#include "graph/shard/split_policy.h"
 
 namespace hivegraph::graph {
 
@@ -22,7 +23,7 @@ StepReply describe_shard(const ShardState& state, EdgeType type);
 
 // Starts a RunPass, FinishLongList or LookUpIndex request, and replies later unless `lifetime`
 // ends.
-void start_shard_pass(ShardState& state, ReactorContext& context, const Lifetime& lifetime,
-                      const kv::Request& request);
+void start_shard_pass(ShardState& state, ReactorContext& context, SplitPolicy& split_policy,
+                      const Lifetime& lifetime, const kv::Request& request);
 
 }  // namespace hivegraph::graph

@@ -84,6 +84,29 @@ std::vector<std::string> SplitPlanner::choose_split_keys(std::span<const std::st
   return keys;
 }
 
+size_t SplitPlanner::count_planned_shards(std::vector<std::string> boundaries,
+                                          size_t split_multiple) const {
+  while (true) {
+    const std::vector<std::string> keys = choose_split_keys(boundaries, split_multiple);
+    if (keys.empty()) return boundaries.size() - 1;
+    boundaries.insert(boundaries.end(), keys.begin(), keys.end());
+    std::ranges::sort(boundaries);
+  }
+}
+
+size_t SplitPlanner::predict_split_multiple(const std::vector<std::string>& boundaries,
+                                            size_t reactor_count) const {
+  const auto compute_multiple = [&](size_t shard_count) {
+    return kv::compute_split_multiple(shard_count, reactor_count, options_.max_split_multiple);
+  };
+  size_t multiple = compute_multiple(boundaries.size() - 1);
+  while (multiple < options_.max_split_multiple &&
+         compute_multiple(count_planned_shards(boundaries, multiple + 1)) > multiple) {
+    ++multiple;
+  }
+  return multiple;
+}
+
 // Takes the median of the oversized lists, so that a shard with many needs few rounds.
 std::string SplitPlanner::choose_list_cut(Rows rows, std::span<const std::string> boundaries,
                                           size_t split_multiple) const {

@@ -30,6 +30,11 @@ class SplitPlanner {
   std::vector<std::string> choose_split_keys(std::span<const std::string> boundaries,
                                              size_t split_multiple) const;
 
+  // Returns the multiple that the cluster will have once its shards have been split for it. The
+  // current one would make more and smaller shards than the limits will then call for.
+  size_t predict_split_multiple(const std::vector<std::string>& boundaries,
+                                size_t reactor_count) const;
+
  private:
   struct Row {
     Key key;
@@ -43,6 +48,7 @@ class SplitPlanner {
   std::string choose_list_cut(Rows rows, std::span<const std::string> boundaries,
                               size_t split_multiple) const;
   std::string choose_size_cut(Rows rows, size_t split_multiple) const;
+  size_t count_planned_shards(std::vector<std::string> boundaries, size_t split_multiple) const;
   void sort_rows();
 
   GraphOptions options_;

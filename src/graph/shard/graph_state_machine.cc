@@ -62,6 +62,7 @@ void GraphStateMachine::apply_command(std::string_view command, const kv::Respon
   const size_t old_size_bytes = batch.get_bytes().size();
   if (is_bulk_message(command)) [[unlikely]] {
     apply_bulk_command(state_, command, responder, batch, bulk_leader_.get());
+    if (has_loaded_rows(command)) return;
     // A bulk load fills sealed sub-partitions without revoking their seals.
     if (gap_tracker_ && get_bulk_message_kind(command) == BulkMessageKind::SetFence) {
       gap_tracker_ = std::make_unique<GapTracker>(context_->common);
@@ -178,7 +179,7 @@ void GraphStateMachine::start_serving() {
   gap_tracker_ = std::make_unique<GapTracker>(context_->common);
   vertex_scanner_ = std::make_unique<VertexScanner>(state_);
   condition_reader_ = std::make_unique<ConditionReader>(state_);
-  bulk_leader_ = std::make_unique<BulkLeader>(state_, context_->common);
+  bulk_leader_ = std::make_unique<BulkLeader>(state_, context_->common, split_policy_);
   split_policy_.start_serving(context_->common.router);
 }
 

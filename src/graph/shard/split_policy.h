@@ -29,6 +29,8 @@ class SplitPolicy {
   // A serving leader passes it the mutations of each command. It checks the size of a list after a
   // sample of its insertions.
   void sample_insertions(std::string_view mutation_bytes);
+  // Checks the size of `section` soon.
+  void add_candidate(const Section& section);
   // Adopts those oversized lists of `other` that overlap `range`.
   void add_candidates(const SplitPolicy& other, const KeyRange& range);
 
@@ -41,7 +43,6 @@ class SplitPolicy {
   bool can_merge() const;
 
  private:
-  void add_candidate(const Section& section);
   void request_split();
   // Counts up to `min_spread_sub_partition_count`.
   size_t count_sub_partitions(const Section& section) const;

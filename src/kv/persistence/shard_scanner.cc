@@ -18,6 +18,9 @@ constexpr size_t max_visited_prefix_count = 100'000;
 constexpr size_t max_step_prefix_count = 512;
 // Makes a miss load about eight pages, which hold the following prefixes unless one has many rows.
 constexpr size_t read_ahead_row_count = 2048;
+// A visitor waits this long for the rewrites that spare it the indexing of a bulk load's deltas.
+constexpr Duration max_rewrite_wait = 2s;
+constexpr Duration rewrite_poll_interval = 5ms;
 // A running scan holds its result, of up to 2 MiB and usually far less.
 constexpr size_t memory_bytes_per_running_scan = 16 * mebibyte;
 constexpr size_t min_running_scan_count = 2;
@@ -223,6 +226,12 @@ Task<std::optional<ScanResult>> ShardScanner::run_admitted_scan(ShardId shard,
   // The caller can be the state machine, or the retry of another operation's miss.
   co_await switch_to(reactor);
   KeyScan scan(options);
+  const MonotonicTime rewrite_deadline = reactor.get_time() + max_rewrite_wait;
+  while (options.visit_row && reactor.get_time() < rewrite_deadline) {
+    slices::ShardRows* const rows = find_leader_rows(shard, options.range);
+    if (!rows || !rows->request_bulk_rewrites()) break;
+    co_await sleep_for(reactor, rewrite_poll_interval);
+  }
   while (!scan.is_complete()) {
     slices::ShardRows* const rows = find_leader_rows(shard, options.range);
     if (!rows) co_return std::nullopt;

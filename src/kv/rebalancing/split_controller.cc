@@ -174,11 +174,13 @@ uint64_t SplitController::get_merge_limit_bytes() {
   const uint64_t limit_bytes = size_limit_bytes_ / merge_threshold_divisor;
   slices::ShardRows& rows = *replica_.find_rows();
   const slices::ShardSize size = rows.estimate_size();
-  if (size.uncertain_bytes > limit_bytes / 4) {
-    if (size.row_bytes < size.uncertain_bytes + limit_bytes) rows.request_rewrites();
-    return 0;
+  StateMachine& machine = replica_.get_state_machine();
+  if (size.uncertain_bytes <= limit_bytes / 4) return machine.get_merge_limit_bytes(limit_bytes);
+  if (size.row_bytes < size.uncertain_bytes + limit_bytes &&
+      machine.get_merge_limit_bytes(limit_bytes) > 0) {
+    rows.request_rewrites();
   }
-  return replica_.get_state_machine().get_merge_limit_bytes(limit_bytes);
+  return 0;
 }
 
 }  // namespace hivegraph::kv

@@ -78,7 +78,7 @@ constexpr CommandSpec commands[] = {
      {1, "type", "Returns the status of the type's last bulk load."}},
     {"BULK.PLAN", 3, max_argument_count, Role::Write, Bulk, plan_bulk_run,
      {1, "type weight packed [type weight packed]...",
-      "Splits shards for the sampled edges of bulk loads. Returns the number of splits left."}},
+      "Splits shards for the sampled edges of bulk loads. Returns the number of changes left."}},
     {"BULK.ROWS", 3, 3, Role::Write, Bulk, load_bulk_rows,
      {1, "type token rows", "Stores a batch of links and properties of a bulk load."}},
     {"BULK.FINISH", 3, 3, Role::Write, Bulk, finish_bulk_partition,

@@ -167,6 +167,7 @@ class RandomWorkload {
         batch.put_row(family, key, shard.rows[family][key] = draw_value(family, key));
       }
     }
+    if (batch.get_bytes().size() % 13 == 0) batch.mark_bulk_load();
     rows.apply_batch(batch);
     shard.state = std::string(draw_below(50) == 0 ? 40'000 : 8, 's') + std::to_string(random_());
     rows.set_state(absl::Cord(shard.state));
