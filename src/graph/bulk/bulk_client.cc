@@ -176,6 +176,7 @@ Task<absl::StatusOr<StepReply>> BulkClient::sum_steps(FormatStep format_step) co
         sum.has_intents |= reply.has_intents;
         sum.has_edges |= reply.has_edges;
         sum.needs_repair |= reply.needs_repair;
+        sum.has_ended_run |= reply.has_ended_run;
         sum.records_changes |= reply.records_changes;
         sum.edge_count += reply.edge_count;
         sum.duplicate_count += reply.duplicate_count;

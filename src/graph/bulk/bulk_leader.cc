@@ -17,6 +17,7 @@ constexpr size_t paced_command_size_bytes = 16 * kibibyte;
 // The CPU time that a byte of rows causes on a reactor, which also follows other shards, with the
 // rewrites. See journal/bulk-import-server.md.
 constexpr Duration cpu_time_per_row_byte = 30ns;
+constexpr Duration fence_check_interval = 10s;
 constexpr Duration max_pacing_delay = 1s;
 // Placement starts to move a sub-partition within this time of its split or its last move.
 constexpr Duration settlement_duration = 3500ms;
@@ -87,7 +88,12 @@ void apply_bulk_command(ShardState& state, std::string_view command, const kv::R
     case BulkMessageKind::SetFence: {
       const auto [type, fence] = parse_bulk_message<FenceCommand>(command);
       state.bulk.raise_fence(type, fence);
-      if (responder != nullptr) reply = encode(describe_shard(state, type));
+      if (leader != nullptr) leader->watch_fences();
+      if (responder == nullptr) break;
+      StepReply shard = describe_shard(state, type);
+      shard.has_ended_run =
+          state.bulk.get_fence(type) >= BulkFence{.token = fence.token, .phase = FencePhase::Open};
+      reply = encode(shard);
       break;
     }
     case BulkMessageKind::WriteRows:
@@ -152,6 +158,7 @@ std::optional<std::string> prepare_loaded_list_split(const ShardState& state,
 // The requests of an earlier leader's driver can still arrive, so each run takes a new step.
 BulkLeader::BulkLeader(ShardState& state, ReactorContext& context, SplitPolicy& split_policy)
     : state_(state), context_(context), split_policy_(split_policy) {
+  watch_fences();
   for (const auto& [type, run] : state.bulk.get_runs()) {
     if (!needs_driver(run.state)) continue;
     drivers_[type].step = run.step;
@@ -161,6 +168,20 @@ BulkLeader::BulkLeader(ShardState& state, ReactorContext& context, SplitPolicy& 
                     .step = run.step,
                     .next_state = run.state});
   }
+}
+
+void BulkLeader::watch_fences() {
+  if (!state_.bulk.has_closed_types()) return watch_timer_.reset();
+  if (!watch_timer_) watch_timer_ = context_.reactor.create_timer([this] { check_fences(); });
+  watch_timer_->schedule_after(fence_check_interval);
+}
+
+void BulkLeader::check_fences() {
+  for (const auto& [type, fence] : state_.bulk.get_saved().fences) {
+    if (fence.phase != FencePhase::Open)
+      spawn_task(reconcile_fence(context_, state_.shard.get_descriptor().range.start, type, fence));
+  }
+  watch_timer_->schedule_after(fence_check_interval);
 }
 
 void BulkLeader::propose_update(const RunUpdate& update) {

@@ -23,6 +23,9 @@ class BulkLeader {
   void execute_read(const kv::Request& request);
   // Call it during the apply of each update of the run of `type`.
   void update_driver(EdgeType type);
+  // Call it during the apply of each fence. While a type is closed, it compares the fence with the
+  // record from time to time.
+  void watch_fences();
 
  private:
   struct Driver {
@@ -30,6 +33,7 @@ class BulkLeader {
     std::shared_ptr<void> is_current;
   };
 
+  void check_fences();
   void receive_rows(const kv::Request& request);
   Task<> propose_paced_rows(std::string bytes, kv::Responder responder, Duration delay);
   void propose_update(const RunUpdate& update);
@@ -40,6 +44,7 @@ class BulkLeader {
   ReactorContext& context_;
   SplitPolicy& split_policy_;
   absl::btree_map<EdgeType, Driver> drivers_;
+  std::unique_ptr<Timer> watch_timer_;
   // The members that is_unsettled() has seen last, and since when.
   raft::Configuration configuration_ = state_.shard.get_descriptor().configuration;
   MonotonicTime change_time_ = context_.reactor.get_time();

@@ -287,6 +287,49 @@ TEST_F(BulkLoadTest, AbortsAfterAShardHasLostWrites) {
   EXPECT_EQ(count_rows(), 0);
 }
 
+TEST_F(BulkLoadTest, RecordThatHasLostTheOpeningPurgesNothing) {
+  start_loading();
+  ASSERT_TRUE(load_edges({{1, 2, 3}}).ok());
+  finish_partition();
+  const std::string old_state(find_shard(get_run_record_key()).machine->save_state());
+  wait_for_state(RunState::Complete);
+  ASSERT_TRUE(add_edge(make_edge(4, 5), 6).value());
+
+  replace_leader(find_shard(get_run_record_key()), old_state);
+  report_loss(find_shard(get_run_record_key()));
+  wait_for_state(RunState::Complete);
+  expect_edge_time(make_edge(1, 2), 3);
+  expect_edge_time(make_edge(4, 5), 6);
+}
+
+TEST_F(BulkLoadTest, ShardThatHasLostTheOpeningOpensByItself) {
+  const EdgeId edge = make_edge(1, 2);
+  const std::string key(Section(edge.get_forward_list()).get_start_key());
+  split_shard(Section(edge.get_forward_list()).get_sibling(SectionKind::Index).get_start_key());
+  start_loading();
+  ASSERT_TRUE(load_edges({{1, 2, 3}}).ok());
+  const std::string old_state(find_shard(key).machine->save_state());
+  finish_partition();
+  wait_for_state(RunState::Complete);
+
+  replace_leader(find_shard(key), old_state);
+  ASSERT_TRUE(absl::IsUnavailable(read_degree(edge.get_forward_list())));
+  simulation.run_for(11s);
+  expect_edge_time(edge, 3);
+}
+
+TEST_F(BulkLoadTest, RunWhoseRecordIsLostAborts) {
+  const std::string old_state(find_shard(get_run_record_key()).machine->save_state());
+  start_loading();
+  ASSERT_TRUE(load_edges(draw_edges(50)).ok());
+  replace_leader(find_shard(get_run_record_key()), old_state);
+  ASSERT_EQ(fetch_run().state, RunState::None);
+  simulation.run_for(11s);
+  EXPECT_THAT(wait_for_state(RunState::Aborted).abort_reason, HasSubstr("lost its record"));
+  EXPECT_EQ(count_rows(), 0);
+  EXPECT_TRUE(add_edge(make_edge(1, 2), 3).value());
+}
+
 TEST_F(BulkLoadTest, PagesFindRowsInSubPartitionsThatWereSealed) {
   const ListId hub = make_edge(0, 9).get_reverse_list();
   for (const uint64_t time_ms : {10, 20, 30, 40}) {

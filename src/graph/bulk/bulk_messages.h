@@ -77,7 +77,8 @@ struct StepReply {
   bool has_edges = false;
   bool needs_repair = false;
   bool records_changes = false;
-  bool is_unsettled = false;  // For Describe: placement can be about to move this sub-partition.
+  bool has_ended_run = false;  // For SetFence: the shard has opened after the run of the fence.
+  bool is_unsettled = false;   // For Describe: placement can be about to move this sub-partition.
   uint64_t edge_count = 0;
   uint64_t duplicate_count = 0;
   std::vector<uint64_t> long_list_hashes;  // Can repeat.

@@ -60,6 +60,7 @@ void abort_run(BulkRun& run, const std::string& reason, uint64_t now) {
 void advance_run(BulkRun& run, const RunUpdate& update, uint64_t now) {
   if (update.token != run.token || update.step != run.step) return;
   if (!update.abort_reason.empty()) return abort_run(run, update.abort_reason, now);
+  if (update.next_state == RunState::Opening) run.abort_reason.clear();
   run.edge_count += update.edge_count;
   run.duplicate_count += update.duplicate_count;
   enter_state(run, update.next_state, now);
@@ -110,6 +111,12 @@ absl::Status apply_run_update(BulkRun& run, const RunUpdate& update, uint64_t no
       break;
     case RunAction::Advance:
       advance_run(run, update, now);
+      break;
+    case RunAction::Adopt:
+      if (update.token <= run.token) break;
+      run = {
+          .token = update.token, .step = update.step, .abort_reason = "a recovery lost its record"};
+      enter_state(run, update.next_state, now);
       break;
   }
   return absl::OkStatus();

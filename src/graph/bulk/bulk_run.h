@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <string>
+#include <tuple>
 
 #include "base/status.h"
 #include "graph/types.h"
@@ -45,7 +46,12 @@ struct BulkFence {
   uint64_t step = 0;
   FencePhase phase = FencePhase::Open;
 
-  auto operator<=>(const BulkFence&) const = default;
+  // Open ends a token even for a later step, which a record that has lost its end could send.
+  auto operator<=>(const BulkFence& other) const {
+    return std::tuple(token, phase == FencePhase::Open, step, phase) <=>
+           std::tuple(other.token, other.phase == FencePhase::Open, other.step, other.phase);
+  }
+  bool operator==(const BulkFence&) const = default;
 };
 
 struct BulkPartition {
@@ -80,13 +86,21 @@ struct BulkRun {
 // else.
 inline bool has_staged_properties(uint64_t token) { return token % 2 == 1; }
 
-enum class RunAction : uint8_t { Begin, MarkPlanned, FinishPartition, Abort, Advance };
+enum class RunAction : uint8_t {
+  Begin,
+  MarkPlanned,
+  FinishPartition,
+  Abort,
+  Advance,
+  // Records a run that a recovery has removed from the record, in `next_state`.
+  Adopt,
+};
 
 // Applying one twice has the effect of applying it once, unless the run has ended in between.
 struct RunUpdate {
   RunAction action{};
   EdgeType type{};
-  uint64_t token = 0;  // For FinishPartition, Abort and Advance.
+  uint64_t token = 0;  // For FinishPartition and the later actions.
   uint32_t partition_index = 0;
 
   // For Begin.

@@ -68,9 +68,16 @@ class RunStep {
   RunUpdate update;
 
  private:
+  // Returns AlreadyExists if the record has lost the end of the run in a recovery. The type can
+  // then have later edges, which no purge may delete.
   Task<absl::StatusOr<StepReply>> set_fence(FencePhase phase) {
     fence_ = {run_.token, run_.step, phase};
-    return client_.set_fence({update.type, fence_});
+    CO_ASSIGN_OR_RETURN(StepReply shards, co_await client_.set_fence({update.type, fence_}));
+    if (shards.has_ended_run && run_.state != RunState::Opening &&
+        run_.state != RunState::Releasing) {
+      co_return absl::AlreadyExistsError("");
+    }
+    co_return shards;
   }
   Task<absl::Status> set_checked_fence(FencePhase phase) {
     CO_ASSIGN_OR_RETURN(const StepReply shards, co_await set_fence(phase));
@@ -144,7 +151,9 @@ Task<RunUpdate> drive_run_step(ReactorContext& context, EdgeType type, BulkRun r
                is_current);
   const absl::StatusOr<RunState> next_state = co_await step.run_step();
   step.update.next_state = next_state.value_or(state);
-  if (absl::IsAborted(next_state.status())) {
+  if (absl::IsAlreadyExists(next_state.status())) {
+    step.update.next_state = RunState::Opening;
+  } else if (absl::IsAborted(next_state.status())) {
     step.update.abort_reason = std::string(next_state.status().message());
   } else if (!next_state.ok() && should_retry()) {
     log_warning("a step of the bulk load of type ID {} starts again: {}", static_cast<int>(type),
@@ -152,6 +161,26 @@ Task<RunUpdate> drive_run_step(ReactorContext& context, EdgeType type, BulkRun r
     co_await sleep_for(context.reactor, restart_delay);
   }
   co_return std::move(step.update);
+}
+
+Task<> reconcile_fence(ReactorContext& context, std::string key, EdgeType type, BulkFence fence) {
+  const BulkClient client(context);
+  const auto run = co_await client.call_shard<BulkRun>(
+      get_run_record_key(), BulkMessageKind::ReadRun, std::optional(type));
+  if (!run.ok()) co_return;
+  if (run->token < fence.token) {
+    const RunUpdate update{
+        .action = RunAction::Adopt,
+        .type = type,
+        .token = fence.token,
+        .step = fence.step,
+        .next_state = fence.phase == FencePhase::Closed ? RunState::Releasing : RunState::Purging};
+    std::ignore = co_await client.call_shard<BulkRun>(get_run_record_key(),
+                                                      BulkMessageKind::UpdateRun, update);
+  } else if (!run->is_active()) {
+    const FenceCommand command{type, {run->token, run->step, FencePhase::Open}};
+    std::ignore = co_await client.call_shard<StepReply>(key, BulkMessageKind::SetFence, command);
+  }
 }
 
 }  // namespace hivegraph::graph

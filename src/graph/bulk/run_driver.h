@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <string>
 
 #include "graph/bulk/bulk_run.h"
 #include "graph/reactor_context.h"
@@ -15,5 +16,9 @@ bool needs_driver(RunState state);
 // a failure, that starts the state again. It gives up soon after `is_current` has expired.
 Task<RunUpdate> drive_run_step(ReactorContext& context, EdgeType type, BulkRun run,
                                std::weak_ptr<void> is_current);
+
+// Ends the closed `fence` of the shard of `key` if no driver will: a recovery or a restore has then
+// rolled back that shard or the record. It makes one attempt.
+Task<> reconcile_fence(ReactorContext& context, std::string key, EdgeType type, BulkFence fence);
 
 }  // namespace hivegraph::graph

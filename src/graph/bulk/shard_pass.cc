@@ -418,7 +418,6 @@ class ShardPass {
     RowBatchBuilder deletions;
     for (const RowFamily family : {RowFamily::Packed, RowFamily::General}) {
       const bool is_packed = family == RowFamily::Packed;
-      if (!is_packed && !state_.property_types.contains(type_)) continue;
       co_await collect_rows(family, reply.next_key, [&](const Section& section, Link link, auto) {
         RowKind kind = RowKind::Reverse;
         if (section.get_kind() == SectionKind::Index) {
