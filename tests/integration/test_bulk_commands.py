@@ -107,6 +107,18 @@ def test_planned_load_survives_a_crash_of_all_nodes_while_it_finishes(start_clus
     assert len(cluster.connect().execute_command("EDGE.LOCATE", "follow", "IN", 0)) >= 4
 
 
+def test_unplanned_hub_is_cut_before_the_type_opens(start_cluster):
+    cluster = start_cluster(server_arguments=["--split-link-count=2048"])
+    client = cluster.connect()
+    token = start_loading(client)
+    load_edges(client, token, [(source, 0, source, b"") for source in range(1, 30_001)])
+    client.execute_command("BULK.FINISH", "follow", token, 0)
+    wait_for_state(client, "complete")
+    sub_partitions = client.execute_command("EDGE.LOCATE", "follow", "IN", 0)
+    # The cuts follow estimates.
+    assert max(link_count for _, link_count, *_ in sub_partitions) <= 3000
+
+
 def test_abort_leaves_no_row_and_refuses_late_rows(cluster):
     client = cluster.connect()
     edges = draw_edges(30_000)

@@ -93,6 +93,7 @@ void apply_bulk_command(ShardState& state, std::string_view command, const kv::R
       StepReply shard = describe_shard(state, type);
       shard.has_ended_run =
           state.bulk.get_fence(type) >= BulkFence{.token = fence.token, .phase = FencePhase::Open};
+      shard.is_unsettled = leader != nullptr && leader->may_split_list(type);
       reply = encode(shard);
       break;
     }

@@ -26,6 +26,7 @@ class BulkLeader {
   // Call it during the apply of each fence. While a type is closed, it compares the fence with the
   // record from time to time.
   void watch_fences();
+  bool may_split_list(EdgeType type) const { return split_policy_.has_candidates(type); }
 
  private:
   struct Driver {

@@ -53,10 +53,12 @@ class BulkLoadTest : public GraphFixture {
                                                    .input_fingerprint = fingerprint},
                                                   get_deadline()));
   }
-  // Calls `disturb` between polls.
+  // Between polls, it splits the shards that ask for that, as their replicas would, and calls
+  // `disturb`.
   BulkRun wait_for_state(RunState state, const std::function<void()>& disturb = [] {}) {
     for (int poll_count = 0; poll_count < 20'000; ++poll_count) {
       if (BulkRun run = fetch_run(); run.state == state) return run;
+      apply_requested_splits();
       disturb();
     }
     ADD_FAILURE() << "the run stays in state " << static_cast<int>(fetch_run().state);

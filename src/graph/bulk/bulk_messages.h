@@ -78,7 +78,9 @@ struct StepReply {
   bool needs_repair = false;
   bool records_changes = false;
   bool has_ended_run = false;  // For SetFence: the shard has opened after the run of the fence.
-  bool is_unsettled = false;   // For Describe: placement can be about to move this sub-partition.
+  // For Describe, placement can be about to move this sub-partition. For SetFence, a list of the
+  // type can be about to split.
+  bool is_unsettled = false;
   uint64_t edge_count = 0;
   uint64_t duplicate_count = 0;
   std::vector<uint64_t> long_list_hashes;  // Can repeat.

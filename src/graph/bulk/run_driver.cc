@@ -7,7 +7,9 @@
 namespace hivegraph::graph {
 namespace {
 
-constexpr Duration intent_poll_interval = 100ms;
+constexpr Duration poll_interval = 100ms;
+// Splits wait for lagging replicas, which the run need not.
+constexpr Duration max_split_wait = 10s;
 constexpr Duration restart_delay = 1s;
 
 // Returns Aborted if the run cannot go on.
@@ -48,7 +50,7 @@ class RunStep {
         CO_RETURN_IF_ERROR((co_await run_pass(PassKind::MoveProperties)).status());
         co_return Sealing;
       case Sealing:
-        CO_RETURN_IF_ERROR(co_await set_checked_fence(FencePhase::Finishing));
+        CO_RETURN_IF_ERROR(co_await seal_shards());
         co_return Opening;
       case Opening:
         CO_RETURN_IF_ERROR((co_await set_fence(FencePhase::Open)).status());
@@ -97,9 +99,21 @@ class RunStep {
         CO_ASSIGN_OR_RETURN(shards, co_await run_pass(PassKind::FindEdge));
         if (!shards.has_intents) co_return check_shards(shards);
       }
-      co_await sleep_for(client_.get_context().reactor, intent_poll_interval);
+      co_await sleep_for(client_.get_context().reactor, poll_interval);
     }
     co_return absl::CancelledError();
+  }
+
+  // The lists that no plan has divided are cut now, before the type's requests would meet that.
+  Task<absl::Status> seal_shards() {
+    Reactor& reactor = client_.get_context().reactor;
+    const MonotonicTime deadline = reactor.get_time() + max_split_wait;
+    while (true) {
+      CO_ASSIGN_OR_RETURN(const StepReply shards, co_await set_fence(FencePhase::Finishing));
+      CO_RETURN_IF_ERROR(check_shards(shards));
+      if (!shards.is_unsettled || reactor.get_time() >= deadline) co_return absl::OkStatus();
+      co_await sleep_for(reactor, poll_interval);
+    }
   }
 
   Task<absl::Status> finish_lists() {

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_set.h>
 
+#include <algorithm>
 #include <memory>
 #include <optional>
 #include <string>
@@ -31,6 +32,9 @@ class SplitPolicy {
   void sample_insertions(std::string_view mutation_bytes);
   // Checks the size of `section` soon.
   void add_candidate(const Section& section);
+  bool has_candidates(EdgeType type) const {
+    return std::ranges::count(candidates_, type, &Section::get_type) > 0;
+  }
   // Adopts those oversized lists of `other` that overlap `range`.
   void add_candidates(const SplitPolicy& other, const KeyRange& range);
 
