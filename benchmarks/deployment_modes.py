@@ -20,6 +20,7 @@ from deployment_events import (
 )
 from deployment_overload import measure_noisy_clients, measure_overload
 from deployment_report import Measurement, decode_latency
+from deployment_steal import measure_steal
 
 FEW_REPLICAS_PER_REACTOR = 8
 MANY_REPLICAS_PER_REACTOR = 500
@@ -97,6 +98,7 @@ EVENT_MODES: dict[str, Callable[[Driver, Cluster], Measurement]] = {
     "slow-cpu": measure_slow_cpu,
     "grow": measure_growth,
     "overload": measure_overload,
+    "steal": measure_steal,
 }
 SCENARIO_MODES = EVENT_MODES | {
     "noisy-clients": measure_noisy_clients,

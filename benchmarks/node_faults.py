@@ -1,15 +1,15 @@
 """Slows the disk reads or the processors of one running node, without privileges."""
 
+import multiprocessing
 import os
 import signal
 import struct
 import subprocess
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
+from multiprocessing.synchronize import Event
 from pathlib import Path
-
-from resource_monitor import repeat_in_background
 
 CONTROL_FILE_NAME = "slow_reads.control"
 DISK_MODEL = struct.Struct("=3q")  # DiskModel in slow_reads.cc.
@@ -41,14 +41,26 @@ def slow_down_reads(
             os.pwrite(file.fileno(), bytes(DISK_MODEL.size), 0)
 
 
-@contextmanager
-def throttle_process(process_id: int, cpu_share: float) -> Iterator[None]:
-    """During the block, the process runs for `cpu_share` of each period, as under a CPU quota."""
-
-    def stop_briefly() -> None:
+def stop_periodically(process_id: int, cpu_share: float, is_finished: Event) -> None:
+    with suppress(PermissionError):
+        os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
+    while not is_finished.is_set():
         os.kill(process_id, signal.SIGSTOP)
         time.sleep((1 - cpu_share) * THROTTLE_PERIOD_SECONDS)
         os.kill(process_id, signal.SIGCONT)
+        time.sleep(cpu_share * THROTTLE_PERIOD_SECONDS)
 
-    with repeat_in_background(stop_briefly, cpu_share * THROTTLE_PERIOD_SECONDS):
+
+@contextmanager
+def throttle_process(process_id: int, cpu_share: float) -> Iterator[None]:
+    """During the block, the process runs for `cpu_share` of each period, as under a CPU quota."""
+    # A thread would wait for the interpreter lock, which prolongs stops by several periods.
+    context = multiprocessing.get_context("spawn")
+    is_finished = context.Event()
+    worker = context.Process(target=stop_periodically, args=(process_id, cpu_share, is_finished))
+    worker.start()
+    try:
         yield
+    finally:
+        is_finished.set()
+        worker.join()

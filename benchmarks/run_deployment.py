@@ -43,8 +43,9 @@ MODE_DEFAULTS = {
     "slow-reads": EVENT_CLUSTER | {"duration": 40},
     "slow-cpu": EVENT_CLUSTER | {"duration": 40},
     "grow": EVENT_CLUSTER | {"duration": 180, "added_nodes": 3},
-    "overload": {"duration": 8},
-    "noisy-clients": {"duration": 10},
+    "overload": EVENT_CLUSTER | {"duration": 8},
+    "steal": EVENT_CLUSTER | {"duration": 60},
+    "noisy-clients": EVENT_CLUSTER | {"duration": 10},
     "many-shards": {
         "duration": 15,
         "warmup": 5,
