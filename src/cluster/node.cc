@@ -93,6 +93,7 @@ class ClusterNode final : public Node {
     return *components_->cache.get_view(reactor_index);
   }
   bool is_serving() const override { return components_->context.is_serving; }
+  ClientLoad& get_client_load() override { return components_->context.client_load; }
   Slowness get_slowness() const override { return components_->context.slowness; }
   uint64_t get_superseded_history_count() const override {
     return components_->context.superseded_history_count;

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "cluster/administration.h"
+#include "cluster/client_load.h"
 #include "cluster/cluster_view.h"
 #include "cluster/node_options.h"
 #include "kv/node_store.h"
@@ -31,6 +32,7 @@ class Node {
   // Thread-safe. Requests may be routed as soon as the view has a cluster ID.
   virtual bool is_serving() const = 0;
   virtual Slowness get_slowness() const = 0;
+  virtual ClientLoad& get_client_load() = 0;
   virtual uint64_t get_superseded_history_count() const = 0;  // See DataDirectory. Thread-safe.
 
   // Thread-safe.

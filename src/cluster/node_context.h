@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include "cluster/client_load.h"
 #include "cluster/disk_headroom.h"
 #include "cluster/node_options.h"
 #include "cluster/node_record.h"
@@ -22,6 +23,7 @@ struct NodeContext {
   std::atomic<bool> is_serving = false;
   std::atomic<bool> is_stopping = false;  // See Node::announce_shutdown().
   std::atomic<Slowness> slowness = Slowness::None;
+  ClientLoad client_load{runtime.get_reactor_count()};
   DiskHeadroom disk_headroom;
   std::atomic<uint64_t> superseded_history_count = 0;  // See DataDirectory.
   uint64_t superseded_log_tail_count = 0;

@@ -124,6 +124,40 @@ TEST_F(SlowNodeControlTest, MovesLeadersInStepsToAllOtherReplicas) {
   }
 }
 
+TEST_F(SlowNodeControlTest, MovesAllLeadersAtOnceWhileClientsFallBehind) {
+  create_cluster(3);
+  run_load(3s);
+  run_load(4s, [this] {
+    add_read_waits(2, 1, 50ms);
+    nodes_[0].node->get_client_load().record_backlog(nodes_[0].runtime->get_reactor(0).get_time());
+  });
+  EXPECT_THAT(list_slowness(), ElementsAre(Slowness::None, Slowness::None, Slowness::Reads));
+  EXPECT_EQ(count_leaders(2), 0);
+}
+
+TEST_F(SlowNodeControlTest, NamesNoNodeIfAllSlowTogetherWhileClientsFallBehind) {
+  create_cluster(6);
+  run_load(3500ms);
+  expect_no_slow_node(10s, [this] {
+    for (size_t index = 0; index < nodes_.size(); ++index) {
+      add_read_waits(index, 1, 100ms);
+      TestNode& node = nodes_[index];
+      node.node->get_client_load().record_backlog(node.runtime->get_reactor(0).get_time());
+    }
+  });
+}
+
+TEST_F(SlowNodeControlTest, PublishesTheTypicalCostOfLightClients) {
+  create_cluster(3);
+  nodes_[1].node->get_client_load().set_reactor_cost(/*reactor_index=*/2, /*cost=*/6);
+  nodes_[2].node->get_client_load().set_reactor_cost(/*reactor_index=*/0, /*cost=*/3000);
+  run_load(3s);
+  EXPECT_EQ(nodes_[2].node->get_client_load().get_cluster_cost(), 6);
+  nodes_[1].node->get_client_load().set_reactor_cost(/*reactor_index=*/2, /*cost=*/0);
+  run_load(3s);
+  EXPECT_EQ(nodes_[2].node->get_client_load().get_cluster_cost(), 3000);
+}
+
 TEST_F(SlowNodeControlTest, StopsMovingLeadersWhileTargetsAreSlower) {
   create_cluster(3);
   run_load(3s);

@@ -209,12 +209,8 @@ TEST_F(SlowNodeTest, RandomStallsOfAllNodesCauseNoRefusal) {
 }
 
 TEST_F(SlowNodeTest, RefusalsEndWithTheirCauseDespiteRandomStalls) {
-  send_commands_with_stalls(15s);
-  for (Duration delay = 50ms; delay <= 600ms; delay += 25ms) {
-    delay_last_node(delay);
-    send_commands(100ms);
-  }
-  send_commands(5s);
+  increase_delay_gradually();
+  send_commands(4s);
   EXPECT_GT(results_.refused_count, 0);
   delay_last_node(15ms);
   send_commands_with_stalls(8s);

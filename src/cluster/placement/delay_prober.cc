@@ -91,7 +91,10 @@ MeasuredPeriod DelayProber::summarize_period(const std::vector<Sample>& samples,
   delays.reads = std::max(read_wait - (iterations_per_read * delays.scheduling), Duration::zero());
   external.reads = delays.reads;
   external.log = std::max(delays.log - delays.scheduling, Duration::zero());
-  return {{delays, loads}, external, Seconds(read_duration) / elapsed};
+  return {{delays, loads},
+          external,
+          Seconds(read_duration) / elapsed,
+          context_.client_load.has_backlog(end.time)};
 }
 
 std::vector<UsageSummary> DelayProber::list_peer_summaries() const {

@@ -15,7 +15,7 @@
 
 namespace hivegraph::cluster {
 
-enum class DelayQuery : uint8_t { Probe, EvacuationClaim };
+enum class DelayQuery : uint8_t { Probe, EvacuationClaim, UrgentEvacuationClaim };
 
 struct DelayReport {
   UsageSummary summary;

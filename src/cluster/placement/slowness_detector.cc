@@ -10,6 +10,7 @@ constexpr double min_slow_delay_ratio = 3;
 constexpr double max_recovered_delay_ratio = 1.25;
 constexpr Duration max_hold_duration = 10min;
 constexpr int max_relapse_count = 6;
+constexpr int urgent_period_count = 2;  // One stall, however long, ends in one period.
 
 bool is_supermajority(size_t count, size_t total_count) {
   return count > 0 && 3 * count >= 2 * total_count;
@@ -27,12 +28,6 @@ bool is_read_bottleneck(const MeasuredPeriod& period, const UsageSummary& peer) 
                       min_ssd_bytes_per_second);
 }
 
-// Every request also waits for round trips. A delay below their variation at a healthy node costs
-// clients less than the cold caches of new leaders would.
-Duration compute_margin(const Resource& resource, const UsageSummary& peer) {
-  return std::max(resource.margin, peer.median_delays.network);
-}
-
 bool is_slow_beside(const MeasuredPeriod& period, std::span<const UsageSummary> peers,
                     const Resource& resource) {
   const double load = std::max(period.usage.loads.*resource.load, resource.min_load);
@@ -46,7 +41,7 @@ bool is_slow_beside(const MeasuredPeriod& period, std::span<const UsageSummary> 
     if (resource.slowness == Slowness::Reads && is_read_bottleneck(period, peer)) continue;
     const auto expected_delay = peer.peak.delays.*resource.delay * load_ratio * load_ratio;
     faster_count += period.external_delays.*resource.delay >
-                    min_slow_delay_ratio * expected_delay + compute_margin(resource, peer);
+                    min_slow_delay_ratio * expected_delay + resource.margin;
   }
   return 2 * comparable_count >= peers.size() && is_supermajority(faster_count, comparable_count);
 }
@@ -56,10 +51,21 @@ bool is_delayed_beside(const MeasuredPeriod& period, std::span<const UsageSummar
                        const Resource& resource) {
   const auto is_faster = [&](const UsageSummary& peer) {
     return period.external_delays.*resource.delay >
-           max_recovered_delay_ratio * peer.median_delays.*resource.delay +
-               compute_margin(resource, peer) / 2;
+           max_recovered_delay_ratio * peer.median_delays.*resource.delay + resource.margin / 2;
   };
   return is_supermajority(std::ranges::count_if(peers, is_faster), peers.size());
+}
+
+// Two periods leave the peaks of peers that have slowed at the same time no time to rise.
+std::vector<UsageSummary> include_last_periods(std::span<const UsageSummary> peers) {
+  std::vector<UsageSummary> summaries(peers.begin(), peers.end());
+  for (UsageSummary& peer : summaries) {
+    for (const Resource& resource : resources) {
+      Duration& peak = peer.peak.delays.*resource.delay;
+      peak = std::max(peak, peer.last_delays.*resource.delay);
+    }
+  }
+  return summaries;
 }
 
 }  // namespace
@@ -78,8 +84,18 @@ void SlownessDetector::add_period(const MeasuredPeriod& period, std::span<const 
     return slow_resource_ && is_delayed_beside(recent, peers, *slow_resource_);
   };
   const bool is_still_delayed = holds_in_most_periods(is_delayed);
+  const bool has_backlog =
+      period.has_client_backlog || std::ranges::any_of(peers, &UsageSummary::has_client_backlog);
+  const std::vector<UsageSummary> current_peers = include_last_periods(peers);
+  const auto is_urgent = [&](const Resource& candidate) {
+    return has_backlog && std::all_of(periods_.end() - urgent_period_count, periods_.end(),
+                                      [&](const auto& recent) {
+                                        return is_slow_beside(recent, current_peers, candidate);
+                                      });
+  };
+  is_urgent_ = std::ranges::any_of(resources, is_urgent);
   const auto* resource = std::ranges::find_if(resources, [&](const Resource& candidate) {
-    return (is_still_delayed && &candidate == slow_resource_) ||
+    return (is_still_delayed && &candidate == slow_resource_) || is_urgent(candidate) ||
            holds_in_most_periods([&](const MeasuredPeriod& recent) {
              return is_slow_beside(recent, peers, candidate);
            });
@@ -98,11 +114,12 @@ void SlownessDetector::add_period(const MeasuredPeriod& period, std::span<const 
   is_delay_ongoing_ = is_delayed(period);
 }
 
-void SlownessDetector::shorten_hold(MonotonicTime now) {
-  if (relapse_count_ == 0) hold_end_time_ = std::min(hold_end_time_, now);
+void SlownessDetector::shorten_hold(MonotonicTime now, bool is_claim_urgent) {
+  if (relapse_count_ == 0 || is_claim_urgent) hold_end_time_ = std::min(hold_end_time_, now);
 }
 
 void SlownessDetector::update_summary() {
+  summary_.last_delays = periods_.back().usage.delays;
   const auto sort_values = [this](const auto& get_value) {
     std::vector<decltype(get_value(ResourceUsage{}))> values;
     values.reserve(periods_.size());

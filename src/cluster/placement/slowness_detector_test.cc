@@ -115,10 +115,34 @@ TEST_F(SlownessDetectorTest, StaysSlowWhileSmallerDelayRemains) {
   EXPECT_FALSE(detector_.is_delay_ongoing());
 }
 
-TEST_F(SlownessDetectorTest, IgnoresDelayBelowUsualVariationOfRoundTrips) {
-  peers_.assign(2, summarize_steady_peer({.scheduling = 1ms, .reads = 1ms, .network = 15ms}));
-  EXPECT_EQ(run_periods({.scheduling = 10ms, .reads = 10ms, .network = 30ms}, 20), Slowness::None);
-  EXPECT_EQ(run_periods({.reads = 30ms, .network = 15ms}, 4), Slowness::Reads);
+TEST_F(SlownessDetectorTest, NeedsOnlyTwoConsecutivePeriodsWhileClientsFallBehind) {
+  peers_.front().has_client_backlog = true;
+  for (int stall = 0; stall < 2; ++stall) {
+    EXPECT_EQ(run_periods(slow, 1), Slowness::None);
+    EXPECT_EQ(run_periods(fast, 3), Slowness::None);
+  }
+  EXPECT_EQ(run_periods(slow, 2), Slowness::Scheduling);
+  EXPECT_TRUE(detector_.is_urgent());
+  peers_.front().has_client_backlog = false;
+  run_periods(slow, 1);
+  EXPECT_FALSE(detector_.is_urgent());
+}
+
+TEST_F(SlownessDetectorTest, IsNotUrgentIfPeersHaveJustBecomeAsSlow) {
+  for (UsageSummary& peer : peers_) {
+    peer.has_client_backlog = true;
+    peer.last_delays = slow;
+  }
+  EXPECT_EQ(run_periods(slow, 3), Slowness::None);
+}
+
+TEST_F(SlownessDetectorTest, EndsHoldOfRelapseForUrgentClaim) {
+  run_periods(slow, 7);
+  run_periods(fast, 13);
+  run_periods(slow, 7);
+  EXPECT_EQ(run_periods(fast, 5), Slowness::Scheduling);
+  detector_.shorten_hold(now_, /*is_claim_urgent=*/true);
+  EXPECT_EQ(run_periods(fast, 1), Slowness::None);
 }
 
 TEST_F(SlownessDetectorTest, EndsDelayWhenPeersBecomeAsSlow) {

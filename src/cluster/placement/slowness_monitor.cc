@@ -37,8 +37,14 @@ SlownessMonitor::SlownessMonitor(NodeContext& context, PeerClient& peer_client,
 }
 
 ResultTask<DelayReport> SlownessMonitor::report_delays(DelayQuery query) {
-  if (query == DelayQuery::EvacuationClaim) detector_.shorten_hold(context_.reactor.get_time());
-  co_return DelayReport{detector_.get_summary(), claims_evacuation_};
+  const MonotonicTime now = context_.reactor.get_time();
+  if (query != DelayQuery::Probe) {
+    detector_.shorten_hold(now, query == DelayQuery::UrgentEvacuationClaim);
+  }
+  UsageSummary summary = detector_.get_summary();
+  summary.client_cost = context_.client_load.compute_node_cost();
+  summary.has_client_backlog = context_.client_load.has_backlog(now);
+  co_return DelayReport{summary, claims_evacuation_};
 }
 
 Task<> SlownessMonitor::monitor_periodically() {
@@ -51,9 +57,13 @@ Task<> SlownessMonitor::monitor_periodically() {
       log_debug("the delays are {}, at {:.2f} of the cores and {:.0f} disk bytes/s",
                 format_delays(delays), loads.cpu_share, loads.disk_bytes_per_second);
     }
-    detector_.add_period(period, prober_.list_peer_summaries(), context_.reactor.get_time());
+    const std::vector<UsageSummary> peers = prober_.list_peer_summaries();
+    detector_.add_period(period, peers, context_.reactor.get_time());
+    std::vector<uint32_t> peer_costs(peers.size());
+    std::ranges::transform(peers, peer_costs.begin(), &UsageSummary::client_cost);
+    context_.client_load.update_cluster_cost(std::move(peer_costs));
     condition_.pressure = delays.compute_pressure();
-    publish_slowness(detector_.get_summary().median_delays);
+    publish_slowness(detector_.is_urgent() ? delays : detector_.get_summary().median_delays);
     co_await update_leader_share();
   }
 }
@@ -79,8 +89,8 @@ Task<> SlownessMonitor::update_leader_share() {
     if (!claims_evacuation_) co_return;
     const bool has_long_round_trips = detector_.get_slowness() == Slowness::Network &&
                                       condition_.pressure >= min_simultaneous_pressure;
-    condition_.leader_share =
-        has_long_round_trips ? 0 : std::max(condition_.leader_share - leader_share_step, 0.0);
+    const double step = detector_.is_urgent() || has_long_round_trips ? 1 : leader_share_step;
+    condition_.leader_share = std::max(condition_.leader_share - step, 0.0);
   }
 }
 
@@ -95,7 +105,9 @@ Task<> SlownessMonitor::claim_evacuation() {
   claims_evacuation_ = true;
   const auto reports =
       co_await run_concurrently<absl::StatusOr<DelayReport>>(std::move(peers), [this](NodeId id) {
-        return peer_client_.call_peer(id, report_delays_method, DelayQuery::EvacuationClaim);
+        return peer_client_.call_peer(id, report_delays_method,
+                                      detector_.is_urgent() ? DelayQuery::UrgentEvacuationClaim
+                                                            : DelayQuery::EvacuationClaim);
       });
   const size_t claim_count = std::ranges::count_if(
       reports, [](const auto& report) { return report.ok() && report->claims_evacuation; });

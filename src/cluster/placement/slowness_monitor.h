@@ -6,7 +6,7 @@
 namespace hivegraph::cluster {
 
 // Sets NodeContext::slowness, and lowers a slow node's share of leaders step by step while its
-// delay lasts.
+// delay lasts, or at once if that is urgent.
 //
 // At most a sixth of the nodes, or one, evacuate at a time. A node first reports its claim to a
 // slot and then counts the claims of all others, so of two nodes that reach each other, at least

@@ -69,11 +69,15 @@ void DestinationLimiter::update_shares(const RouterSample& sample, bool is_laggi
   update_thresholds(sample);
   has_reduced_share_ = false;
   for (auto& [id, node] : nodes_) {
-    if (node.remaining_sample_count == 0 && !is_lagging) continue;
-    update_node(node, find_shards(sample, id));
+    const RouterSample::mapped_type& shards = find_shards(sample, id);
+    if (node.remaining_sample_count == 0) {
+      const Duration initial_limit = 2 * thresholds_.baseline + initial_queue_age;
+      if (!is_lagging || compute_mean_age(list_ages(shards)) <= initial_limit) continue;
+      node.remaining_sample_count = samples_per_second;
+    }
+    update_node(node, shards);
     const bool is_reduced = node.controller.limit.share < 1 || !node.shard_controllers.empty();
-    node.remaining_sample_count =
-        is_reduced ? samples_per_second : std::max(node.remaining_sample_count - 1, 0);
+    node.remaining_sample_count = is_reduced ? samples_per_second : node.remaining_sample_count - 1;
     has_reduced_share_ |= is_reduced;
   }
 }

@@ -32,6 +32,9 @@ class DestinationLimiter {
   // The same while they have long queues too.
   static constexpr Duration max_queue_age = 50ms;
 
+  // The same before its first refusal. A shorter queue is not what makes clients lag.
+  static constexpr Duration initial_queue_age = 100ms;
+
   struct Limit {
     double share = 1;  // In [0, 1].
     // An older read only delays the later replies of its connection, so it should fail.
@@ -45,6 +48,8 @@ class DestinationLimiter {
   // node cannot pass to others, and keep each other going.
   void update_shares(const RouterSample& sample, bool is_lagging);
 
+  // The usual mean age of the requests at the slowest destination.
+  Duration get_baseline() const { return thresholds_.baseline; }
   bool has_reduced_share() const { return has_reduced_share_; }
   Limit get_limit(NodeId leader, ShardId shard) const;
 

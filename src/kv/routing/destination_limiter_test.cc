@@ -149,7 +149,7 @@ TEST_F(DestinationLimiterTest, LimitsNoFurtherNodeUnlessAClientLags) {
   destinations_[0].service_rate = 2000;
   run_for(2s);
   is_lagging_ = false;
-  destinations_[1].round_trip = 100ms;
+  destinations_[1].round_trip = 300ms;
   run_for(5s);
   EXPECT_GT(destinations_[0].refused_count, 5 * 2500);
   EXPECT_EQ(count_refusals(/*first_index=*/1), 0);
@@ -157,7 +157,7 @@ TEST_F(DestinationLimiterTest, LimitsNoFurtherNodeUnlessAClientLags) {
   destinations_[1].round_trip = 1ms;
   destinations_[0].service_rate = 20'000;
   run_for(2s);
-  destinations_[0].round_trip = 100ms;
+  destinations_[0].round_trip = 300ms;
   run_for(2s);
   EXPECT_EQ(count_refusals(), 0);
 }
@@ -208,6 +208,12 @@ TEST_F(DestinationLimiterTest, RefusesNothingForALongLink) {
   EXPECT_EQ(count_refusals(), 0);
 }
 
+TEST_F(DestinationLimiterTest, RefusesNothingForANodeThatIsOnlySlowerThanTheOthers) {
+  destinations_[0].round_trip = 150ms;
+  run_for(5s);
+  EXPECT_EQ(count_refusals(), 0);
+}
+
 TEST_F(DestinationLimiterTest, RefusesNothingForADelayThatAllNodesShare) {
   run_for(5s, /*can_refuse=*/false);
   for (Destination& destination : destinations_) destination.round_trip = 60ms;
@@ -225,6 +231,9 @@ TEST_F(DestinationLimiterTest, KeepsRefusingANodeThatHasBecomeVerySlow) {
 
 TEST_F(DestinationLimiterTest, EndsRefusalsThatDoNotLowerAShortDelay) {
   destinations_[0].round_trip = 15ms;
+  destinations_[0].service_rate = 2000;
+  run_for(1s);
+  destinations_[0].service_rate = 20'000;
   bool has_refused = false;
   for (; now_ < 10s && (!has_refused || limiter_.has_reduced_share()); run_for(100ms)) {
     has_refused |= limiter_.has_reduced_share();

@@ -92,6 +92,9 @@ class Router {
   // has no reachable leader, because its requests then wait here and load no node.
   double get_admitted_share(std::string_view key, RequestKind kind);
 
+  // See DestinationLimiter::get_baseline().
+  Duration get_usual_request_age() const { return limiter_.get_baseline(); }
+
   size_t get_pending_request_count() const { return requests_.size() - free_indexes_.size(); }
 
  private:

@@ -36,7 +36,12 @@ Admission AdmissionController::decide_admission(const CommandSpec* command, Sock
         fair_share_.is_at_limit() && must_yield(command, socket, reactor.get_time());
     return is_yielding ? Admission::Wait : Admission::Start;
   }
-  const bool has_backlog = socket.has_unread_input || shedder_.is_backlogged();
+  // Backpressure ends only while the node waits for input, and until then writes expire.
+  const bool is_overdue = socket.has_backpressure ||
+                          reactor.get_time() - socket.receive_time >= LoadShedder::min_refused_wait;
+  const bool has_backlog =
+      socket.has_unread_input || (is_overdue && (shedder_.is_backlogged() ||
+                                                 (socket.has_long_input && shedder_.is_lagging())));
   const bool is_limited_by_dependencies =
       dependent_count_ > ordered_count_ / 2 &&
       budget_.running_request_count < min_overload_request_count;
@@ -160,13 +165,15 @@ bool AdmissionController::is_small_memory_exhausted() const {
 // The limit falls as the reactor's work in progress grows. That keeps its iterations short enough
 // for Raft and liveness messages, and the queues of the shards shorter than the request timeout.
 size_t AdmissionController::get_window_limit() const {
-  if (budget_.window_bytes < shared_window_bytes) return max_window_bytes;
-  if (budget_.window_bytes >= 2 * shared_window_bytes) return min_window_bytes;
+  const size_t scale = budget_.window_scale;
+  const size_t total_bytes = budget_.window_bytes / scale;
+  if (total_bytes < shared_window_bytes) return scale * max_window_bytes;
+  if (total_bytes >= 2 * shared_window_bytes) return min_window_bytes;
   // Blocked requests keep their windows, so the shares must not add up to the limit above.
-  if (budget_.window_bytes >= shared_window_bytes + max_window_bytes) return shallow_window_bytes;
+  if (total_bytes >= shared_window_bytes + max_window_bytes) return shallow_window_bytes;
   // Without an equal share, the first pipelines keep their windows, and the others' writes expire.
-  return std::clamp(shared_window_bytes / std::max<size_t>(budget_.deep_window_count, 1),
-                    shallow_window_bytes, max_window_bytes);
+  return scale * std::clamp(shared_window_bytes / std::max<size_t>(budget_.deep_window_count, 1),
+                            shallow_window_bytes, max_window_bytes);
 }
 
 size_t AdmissionController::get_small_memory_limit(SocketState socket) const {

@@ -39,6 +39,7 @@ struct ClientBudget {
   BufferPool small_buffers;
   BufferPool large_buffers;
   size_t window_bytes = 0;           // The sum over the connections.
+  size_t window_scale = 1;           // Multiplies the limits of the windows.
   size_t deep_window_count = 0;      // The connections that fill at least a shallow window.
   size_t running_request_count = 0;  // In progress, and not waiting for an earlier one.
   ReactorShedder shedder;

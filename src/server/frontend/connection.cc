@@ -267,12 +267,12 @@ bool Connection::dispatch_command(Arguments arguments, size_t size_bytes) {
     return true;
   }
   const bool is_write = command != nullptr && command->is_write();
-  const bool has_unread_input =
-      !is_socket_drained_ || (input_.get_unparsed().size() > size_bytes + max_read_size_bytes &&
-                              admission_.get_shedder().is_lagging());
+  const bool has_long_input = input_.get_unparsed().size() > size_bytes + max_read_size_bytes;
   const CommandDeadlines deadlines = input_.find_deadlines(size_bytes);
   const Admission admission = admission_.decide_admission(
-      command, {has_unread_input, is_output_blocked(), deadlines.receive_time},
+      command,
+      {!is_socket_drained_, has_long_input, arrivals_.get_backpressure_duration() != 0ns,
+       is_output_blocked(), deadlines.receive_time},
       frontend_.get_reactor());
   if (admission == Admission::WaitForMemory) [[unlikely]] {
     admission_.wait_for_turn(find_deadline(command, size_bytes), [this] { resume_commands(); });
@@ -372,9 +372,15 @@ void Connection::finish_request(Request& request) {
   replies_.finish_reply(request.get_reply());
   if (const CommandSpec* command = request.get_command(); command && command->is_refusable()) {
     const MonotonicTime now = get_time();
-    admission_.get_fair_share().record_completion(now, session_.user_name, command->is_write(),
-                                                  now - request.get_start_time(),
-                                                  request.get_reservation().cost);
+    FairShare::Account& account = admission_.get_fair_share();
+    Duration latency = now - request.get_start_time();
+    if (account.has_limit()) [[unlikely]] {
+      latency -=
+          request.get_trace().get_durations_us()[static_cast<size_t>(trace::Stage::Admission)] *
+          1us;
+    }
+    account.record_completion(now, session_.user_name, command->is_write(), latency,
+                              request.get_reservation().cost);
   }
   admission_.finish_request(request.get_command(), request.get_reservation());
   frontend_.release_claims(conflicts_, request);
@@ -441,11 +447,14 @@ bool Connection::flush_replies() {
     const Duration latency = get_time() - replies_.get_request(0).get_start_time();
     replies_.collect_replies(frontend_.get_request_pool());
     read_pacer_.record_replies(latency);
-    admission_.get_shedder().record_replies(get_time(),
-                                            {.count = previous_count - replies_.get_request_count(),
-                                             .latency = latency,
-                                             .pending_count = replies_.get_request_count(),
-                                             .unparsed_size_bytes = input_.get_unparsed().size()});
+    const bool is_falling_behind = admission_.get_shedder().record_replies(
+        get_time(), {.count = previous_count - replies_.get_request_count(),
+                     .latency = latency,
+                     .pending_count = replies_.get_request_count(),
+                     .unparsed_size_bytes = input_.get_unparsed().size()});
+    if (is_falling_behind) [[unlikely]] {
+      frontend_.report_backlog();
+    }
     if (stream_) clock_.record_replies(get_time(), *stream_);
   }
   if ((state_ == State::Stalled || admission_.has_starved_requests()) &&

@@ -20,6 +20,8 @@ constexpr uint32_t max_window_cost = 64 * 1024;
 constexpr Duration limit_doubling_wait = 250ms;
 constexpr int max_limit_doubling_count = 16;
 constexpr Duration exemption_duration = 10s;
+constexpr uint8_t min_established_period_count = 1s / FairShare::period;
+constexpr Duration established_traffic_timeout = 10s;
 
 }  // namespace
 
@@ -41,7 +43,12 @@ void FairShare::Account::record_completion(MonotonicTime now, std::string_view u
   if (period_index_ != share_.period_index_) start_period(now, user_name);
   ++completion_count_;
   if (heavy_period_count_ == 0 && peak_cost_ < share_.heavy_cost_) {
-    share_.record_light_latency(is_write, latency, cost);
+    share_.record_latency(is_write, latency);
+    ++share_.current_.light_count;
+    share_.current_.light_latency_sum += latency;
+    share_.current_.weighted_latency_sum += latency * cost;
+  } else if (share_.uses_cluster_cost_ && has_limit()) {
+    share_.record_latency(is_write, latency);
   }
 }
 
@@ -56,15 +63,20 @@ void FairShare::Account::start_period(MonotonicTime now, std::string_view user_n
     heavy_period_count_ =
         heavy_period_count_ > min_heavy_period_count ? heavy_period_count_ - 1 : 0;
   }
+  if (shallow_period_count_ == min_established_period_count) {
+    share_.current_.established_count += completion_count_;
+  } else if (heavy_period_count_ == 0 && peak_cost < min_heavy_cost) {
+    ++shallow_period_count_;
+  }
   UserPeriod& user = share_.current_.users[user_name];
   ++user.connection_count;
   user.completion_count += std::exchange(completion_count_, 0);
   if (is_heavy() && user.heavy_connection_count++ == 0) ++share_.current_.heavy_user_count;
   // The limit hides how much a heavy connection would start.
-  const uint64_t demand = cost_limit_ == unlimited_cost ? peak_cost : share_.heavy_cost_;
+  const uint64_t demand = has_limit() ? share_.heavy_cost_ : peak_cost;
   ++user.peak_counts[std::bit_width(std::min<uint64_t>(demand, unlimited_cost))];
-  const bool has_limit = is_heavy() && now >= exemption_end_time_;
-  cost_limit_ = has_limit ? share_.compute_cost_limit(user_name) : unlimited_cost;
+  const bool is_limited = is_heavy() && now >= exemption_end_time_;
+  cost_limit_ = is_limited ? share_.compute_cost_limit(user_name) : unlimited_cost;
 }
 
 // The lower quartile, because one heavy client often has many connections.
@@ -76,12 +88,15 @@ uint64_t FairShare::UserPeriod::estimate_typical_peak() const {
   return (uint64_t{1} << bit_width) * 3 / 4;
 }
 
-void FairShare::record_light_latency(bool is_write, Duration latency, uint32_t cost) {
+uint32_t FairShare::get_light_cost(MonotonicTime now) const {
+  return light_level_ >= 1 && now < period_start_time_ + 1s ? typical_cost_ : 0;
+}
+
+void FairShare::record_latency(bool is_write, Duration latency) {
   Latencies& latencies = current_.latencies[is_write ? 1 : 0];
   ++latencies.count;
   latencies.sum += latency;
   latencies.slow_count += latency > 2 * usual_latencies_[is_write ? 1 : 0] + latency_margin;
-  current_.weighted_latency_sum += latency * cost;
 }
 
 void FairShare::finish_period(MonotonicTime now) {
@@ -92,6 +107,12 @@ void FairShare::finish_period(MonotonicTime now) {
     if (user.completion_count < min_user_completion_count && user.connection_count < 2) continue;
     typical_peak = std::min(typical_peak, user.estimate_typical_peak());
   }
+  if (typical_peak != unlimited_cost) typical_cost_ = std::max<uint64_t>(typical_peak, 1);
+  if (current_.established_count >= min_user_completion_count) {
+    established_traffic_end_time_ = now + established_traffic_timeout;
+  }
+  uses_cluster_cost_ = cluster_cost_ != 0 && now >= established_traffic_end_time_;
+  if (uses_cluster_cost_) typical_peak = std::min<uint64_t>(typical_peak, cluster_cost_);
   if (typical_peak != unlimited_cost) {
     heavy_cost_ = std::max<uint64_t>(min_heavy_cost, heavy_to_typical_ratio * typical_peak);
   }
@@ -101,10 +122,9 @@ void FairShare::finish_period(MonotonicTime now) {
 
 void FairShare::update_window(Duration elapsed) {
   const auto& [reads, writes] = current_.latencies;
-  const uint32_t light_count = reads.count + writes.count;
   const double light_level =
-      std::max(1.0 * light_count * 1s / elapsed / min_light_rate,
-               1.0 * (reads.sum + writes.sum) / elapsed / min_light_concurrency);
+      std::max(1.0 * current_.light_count * 1s / elapsed / min_light_rate,
+               1.0 * current_.light_latency_sum / elapsed / min_light_concurrency);
   light_level_ +=
       (light_level - light_level_) * std::min(1.0, 1.0 * elapsed / light_average_duration);
   // By Little's law, this is the light connections' mean cost in progress.
@@ -121,7 +141,8 @@ void FairShare::update_window(Duration elapsed) {
       }
     }
   }
-  if (100 * (reads.slow_count + writes.slow_count) > max_slow_percent * light_count) {
+  if (100 * (reads.slow_count + writes.slow_count) >
+      max_slow_percent * (reads.count + writes.count)) {
     window_cost_ -= window_cost_ / 4;
   } else if (current_.has_yielded) {
     window_cost_ += window_cost_ / 16 + min_window_cost / 8;
@@ -130,7 +151,7 @@ void FairShare::update_window(Duration elapsed) {
 }
 
 uint32_t FairShare::compute_cost_limit(std::string_view user_name) const {
-  if (light_level_ < 1) return unlimited_cost;
+  if (light_level_ < 1 && !uses_cluster_cost_) return unlimited_cost;
   const auto user = previous_.users.find(user_name);
   const uint32_t connection_count =
       user == previous_.users.end() ? 0 : user->second.heavy_connection_count;

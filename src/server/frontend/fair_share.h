@@ -13,7 +13,7 @@
 
 namespace hivegraph::server {
 
-// Keeps the heavy connections of one reactor from delaying its light ones. One unit of cost is the
+// Keeps the heavy connections of one reactor from delaying light ones. One unit of cost is the
 // work of a cached page of 100 links. Not thread-safe.
 //
 // A connection is heavy if its commands in progress repeatedly cost many times as much as those of
@@ -21,6 +21,10 @@ namespace hivegraph::server {
 // connection. The window shrinks while the light connections' latency is well above its usual
 // value, and grows otherwise. Commands beyond the window wait; none is refused. Without light
 // traffic there is no window, so equal clients can saturate the cluster.
+//
+// A reactor without light traffic of its own takes the typical connection from the cluster. Its
+// heavy connections pass through the same queues as the remote light ones, so their own latency
+// controls the window.
 class FairShare {
  public:
   static constexpr Duration period = 50ms;
@@ -38,6 +42,7 @@ class FairShare {
       cost_ += new_cost - previous_cost;
       peak_cost_ = std::max(peak_cost_, cost_);
     }
+    bool has_limit() const { return cost_limit_ != unlimited_cost; }
     bool is_at_limit() const { return cost_ >= cost_limit_; }
     // Whether the next command waits for earlier ones. The limit rises with `wait`, the time for
     // which the command has waited, so that yielding cannot make it miss its deadline.
@@ -45,7 +50,8 @@ class FairShare {
     // For a client that sends at its own pace and falls behind, whose queue waiting cannot shorten.
     void exempt_from_limit(MonotonicTime now);
 
-    // Call it for each data command, before its cost is removed.
+    // Call it for each data command, before its cost is removed. With a limit, `latency` excludes
+    // the wait for it.
     void record_completion(MonotonicTime now, std::string_view user_name, bool is_write,
                            Duration latency, uint32_t cost);
 
@@ -66,7 +72,13 @@ class FairShare {
     uint32_t completion_count_ = 0;
     bool has_yielded_ = false;
     uint8_t heavy_period_count_ = 0;
+    uint8_t shallow_period_count_ = 0;  // With less than `min_heavy_cost`, since it connected.
   };
+
+  // The cost in progress of a typical connection, or zero without light traffic.
+  uint32_t get_light_cost(MonotonicTime now) const;
+  // The same for the cluster.
+  void set_cluster_cost(uint32_t cost) { cluster_cost_ = cost; }
 
  private:
   struct UserPeriod {
@@ -79,7 +91,7 @@ class FairShare {
     uint64_t estimate_typical_peak() const;
   };
 
-  // The light connections' reads, or their writes, in one period.
+  // The reads, or the writes, that control the window in one period.
   struct Latencies {
     uint32_t count = 0;
     uint32_t slow_count = 0;
@@ -89,12 +101,17 @@ class FairShare {
   struct Period {
     absl::btree_map<std::string, UserPeriod, std::less<>> users;
     std::array<Latencies, 2> latencies;  // Reads first.
-    Duration weighted_latency_sum{};     // By cost.
+    // Of the light connections.
+    uint32_t light_count = 0;
+    Duration light_latency_sum{};
+    Duration weighted_latency_sum{};  // By cost.
+    // Of the connections that have been shallow for a second. A delay cannot disqualify them.
+    uint32_t established_count = 0;
     uint32_t heavy_user_count = 0;
     bool has_yielded = false;
   };
 
-  void record_light_latency(bool is_write, Duration latency, uint32_t cost);
+  void record_latency(bool is_write, Duration latency);
   void finish_period(MonotonicTime now);
   void update_window(Duration elapsed);
   uint32_t compute_cost_limit(std::string_view user_name) const;
@@ -105,6 +122,10 @@ class FairShare {
   Period previous_;
   // The light connections' mean latencies while heavy ones could not yield further.
   std::array<Duration, 2> usual_latencies_{};
+  MonotonicTime established_traffic_end_time_;
+  uint32_t typical_cost_ = 0;
+  uint32_t cluster_cost_ = 0;
+  bool uses_cluster_cost_ = false;
   uint64_t heavy_cost_ = min_heavy_cost;
   uint32_t window_cost_ = min_window_cost;
   // A moving average of the light traffic, in multiples of the least that is protected.

@@ -32,13 +32,14 @@ class FairShareTest : public testing::Test {
     MonotonicTime batch_time;
     uint32_t waiting_count = 0;
     uint32_t unanswered_count = 0;
+    std::deque<MonotonicTime> start_times;
     std::vector<Duration> latencies;
   };
 
   Client& add_clients(size_t count, uint32_t batch_size, Duration pause = {},
                       const std::string& user_name = "") {
     for (size_t index = 0; index < count; ++index) {
-      clients_.emplace_back(share_, user_name, batch_size, pause);
+      clients_.emplace_back(*entry_share_, user_name, batch_size, pause);
     }
     return clients_.back();
   }
@@ -69,19 +70,25 @@ class FairShareTest : public testing::Test {
       if (client.account.is_at_limit() && client.account.must_yield(now_ - client.batch_time))
         break;
       client.account.adjust_cost(0, 1);
+      client.start_times.push_back(now_);
       queue_.push_back(&client);
     }
   }
 
   void finish_command(Client& client) {
     client.latencies.push_back(now_ - client.batch_time);
-    client.account.record_completion(now_, client.user_name, /*is_write=*/false,
-                                     client.latencies.back(), /*cost=*/1);
+    client.account.record_completion(
+        now_, client.user_name, /*is_write=*/false,
+        client.account.has_limit() ? now_ - client.start_times.front() : client.latencies.back(),
+        /*cost=*/1);
+    client.start_times.pop_front();
     client.account.adjust_cost(1, 0);
     if (--client.unanswered_count == 0) client.batch_time = now_ + client.pause;
   }
 
   FairShare share_;
+  FairShare remote_share_;
+  FairShare* entry_share_ = &share_;  // Of the clients that are added next.
   std::deque<Client> clients_;
   std::deque<Client*> queue_;
   std::deque<std::pair<MonotonicTime, Client*>> replies_;
@@ -97,6 +104,32 @@ TEST_F(FairShareTest, GivesAHeavyClientTheSpareCapacityAndNoLongQueue) {
   run_for(5s);
   EXPECT_LT(light.get_p99_latency(), 10ms);
   EXPECT_GT(heavy.latencies.size(), 0.8 * 5 * cost_per_second);
+}
+
+TEST_F(FairShareTest, ProtectsTheLightClientsOfAnotherReactor) {
+  Client& light = add_light_clients();
+  run_for(2s);
+  remote_share_.set_cluster_cost(share_.get_light_cost(now_));
+  entry_share_ = &remote_share_;
+  Client& heavy = add_clients(1, /*batch_size=*/5000);
+  run_for(1s);
+  run_for(5s);
+  EXPECT_LT(light.get_p99_latency(), 10ms);
+  EXPECT_GT(heavy.latencies.size(), 0.8 * 5 * cost_per_second);
+  EXPECT_EQ(remote_share_.get_light_cost(now_), 0);
+
+  remote_share_.set_cluster_cost(0);
+  run_for(1s);
+  EXPECT_FALSE(heavy.account.has_limit());
+}
+
+TEST_F(FairShareTest, DoesNotJudgeEstablishedConnectionsByThoseOfOtherReactors) {
+  share_.set_cluster_cost(1);
+  add_clients(4, /*batch_size=*/20);
+  run_for(2s);
+  for (Client& client : clients_) client.batch_size = 500;  // As when their node becomes slow.
+  run_for(20s);
+  for (const Client& client : clients_) EXPECT_FALSE(client.account.has_limit());
 }
 
 TEST_F(FairShareTest, TreatsManyConnectionsOfAHeavyClientAsOne) {

@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 
 #include "base/logging.h"
+#include "runtime/core_scheduler.h"
 #include "server/frontend/connection.h"
 #include "server/monitoring/monitor.h"
+#include "server/services.h"
 
 namespace hivegraph::server {
 namespace {
@@ -13,6 +15,9 @@ constexpr Duration check_interval = 1s;
 // A write that a client's kernel retransmits after a longer partition would look new.
 constexpr Duration client_host_timeout = 6s;
 constexpr size_t max_log_count_per_check = 5;
+// If requests take this long although the reactor has time to spare, windows bound the throughput.
+constexpr Duration min_long_request_age = 25ms;
+constexpr double max_latency_bound_utilization = 0.9;
 
 }  // namespace
 
@@ -170,7 +175,24 @@ void Frontend::flush_connections() {
 void Frontend::check_connections() {
   recent_log_count_ = 0;
   for (const auto& [id, connection] : connections_) connection->check_progress();
+  if (options_.services != nullptr) update_budget(options_.services->node);
   check_timer_->schedule_after(check_interval);
+}
+
+void Frontend::update_budget(cluster::Node& node) {
+  cluster::ClientLoad& load = node.get_client_load();
+  load.set_reactor_cost(reactor_.get_index(),
+                        budget_.fair_share.get_light_cost(reactor_.get_time()));
+  budget_.fair_share.set_cluster_cost(load.get_cluster_cost());
+  const bool is_latency_bound =
+      node.get_router(reactor_.get_index()).get_usual_request_age() >= min_long_request_age &&
+      reactor_.get_scheduler().get_utilization() < max_latency_bound_utilization;
+  budget_.window_scale = is_latency_bound ? 2 : 1;
+}
+
+void Frontend::report_backlog() {
+  if (options_.services == nullptr) return;
+  options_.services->node.get_client_load().record_backlog(reactor_.get_time());
 }
 
 }  // namespace hivegraph::server

@@ -13,6 +13,10 @@
 #include "server/frontend/request_recorder.h"
 #include "server/frontend/statistics.h"
 
+namespace hivegraph::cluster {
+class Node;
+}
+
 namespace hivegraph::server {
 
 struct FrontendOptions {
@@ -98,6 +102,8 @@ class Frontend {
   void record_memory_wait() { ++statistics_.memory_wait_count; }
   void record_credit_retry() { ++statistics_.credit_retry_count; }
   bool acquire_log_permit();
+  // See cluster::ClientLoad::record_backlog().
+  void report_backlog();
 
   void schedule_flush(Connection& connection);
   void schedule_resume(Connection& connection);
@@ -108,6 +114,7 @@ class Frontend {
   void run_unblocked_requests();
   void flush_connections();
   void check_connections();
+  void update_budget(cluster::Node& node);
 
   Reactor& reactor_;
   const rpc::UptimeClock& uptime_clock_;

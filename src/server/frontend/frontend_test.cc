@@ -290,7 +290,7 @@ TEST_F(FrontendTest, RefusesTheBacklogOfSustainedOverloadAndRecovers) {
 }
 
 TEST_F(FrontendTest, RefusesABacklogThatGrowsInTheInputBuffer) {
-  constexpr size_t round_count = 28;
+  constexpr size_t round_count = 30;
   constexpr size_t command_count = window_request_count * 3 / 2;
   const std::string command = "READ {}" + std::string(52, ' ') + "a\n";
   for (int index = 0; index < 4; ++index) connect_client();
@@ -298,7 +298,7 @@ TEST_F(FrontendTest, RefusesABacklogThatGrowsInTheInputBuffer) {
     for (TestClient& client : clients_) {
       client.send_bytes(repeat_command(command, command_count));
     }
-    simulation_.run_for(100ms);
+    simulation_.run_for(250ms);
     complete_requests("a");
   }
   EXPECT_GT(clients_.front().count_replies('-'), window_request_count);

@@ -69,15 +69,16 @@ class LaggingConnectionsTest : public testing::Test {
   MonotonicTime now_{100s};
 };
 
-TEST_F(LaggingConnectionsTest, ShedsSoonAfterClientsSendMoreThanIsAnswered) {
+TEST_F(LaggingConnectionsTest, ShedsOnceAGrowingBacklogDelaysRepliesByAThirdOfTheTimeout) {
   open_connections(4);
   EXPECT_EQ(run_until_shedding(send_steadily(20), 10s), 10s);
-  EXPECT_LT(run_until_shedding(send_steadily(40), 10s), 1300ms);
+  EXPECT_EQ(run_until_shedding(send_steadily(40), 2900ms), 2900ms);
+  EXPECT_LT(run_until_shedding(send_steadily(40), 10s), 500ms);
 }
 
-TEST_F(LaggingConnectionsTest, ShedsASlightOverloadOnceItsBacklogTakesASecondToAnswer) {
+TEST_F(LaggingConnectionsTest, ShedsASlightOverloadToo) {
   open_connections(4);
-  EXPECT_EQ(run_until_shedding(send_steadily(21), 19s), 19s);
+  EXPECT_EQ(run_until_shedding(send_steadily(21), 31s), 31s);
   EXPECT_LT(run_until_shedding(send_steadily(21), 10s), 4s);
 }
 
@@ -123,6 +124,15 @@ TEST_F(LaggingConnectionsTest, DelaysClientsThatLimitTheirOutstandingCommands) {
 
 TEST_F(LaggingConnectionsTest, DelaysTheBacklogOfAFailover) {
   open_connections(4);
+  reply_count_per_step_ = 0;
+  EXPECT_EQ(run_until_shedding(send_steadily(15), 2s), 2s);
+  reply_count_per_step_ = 20;
+  EXPECT_EQ(run_until_shedding(send_steadily(15), 10s), 10s);
+}
+
+TEST_F(LaggingConnectionsTest, DelaysTheBacklogOfAFailoverThatFollowsSomeGrowth) {
+  open_connections(4);
+  EXPECT_EQ(run_until_shedding(send_steadily(30), 1s), 1s);
   reply_count_per_step_ = 0;
   EXPECT_EQ(run_until_shedding(send_steadily(15), 2s), 2s);
   reply_count_per_step_ = 20;

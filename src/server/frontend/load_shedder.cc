@@ -70,13 +70,14 @@ bool LoadShedder::record_full_window(MonotonicTime now) {
   return counts_.backlogged_count >= min_connection_count;
 }
 
-void LoadShedder::record_replies(MonotonicTime now, const Replies& replies) {
+bool LoadShedder::record_replies(MonotonicTime now, const Replies& replies) {
   is_pooled_ = replies.pending_count == 0 && replies.count <= max_pooled_pipeline_depth &&
                replies.unparsed_size_bytes == 0;
   if (is_pooled_) reactor_shedder_.record_pooled_reply(now, replies.latency);
   record_round_progress(now, replies);
-  record_growth(now, replies);
+  const bool has_grown = record_growth(now, replies);
   update_lag_state(now);
+  return has_grown && is_input_growing() && replies.latency > max_progress_interval;
 }
 
 void LoadShedder::record_round_progress(MonotonicTime now, const Replies& replies) {
@@ -96,38 +97,35 @@ void LoadShedder::record_round_progress(MonotonicTime now, const Replies& replie
                                 now + max_catch_up_duration);
 }
 
-void LoadShedder::record_growth(MonotonicTime now, const Replies& replies) {
+bool LoadShedder::record_growth(MonotonicTime now, const Replies& replies) {
   const size_t remaining_count =
       replies.pending_count + replies.unparsed_size_bytes / typical_command_bytes;
   if (replies.latency <= max_prompt_latency || remaining_count <= growth_command_count_ / 2 ||
       is_bulk_load()) {
     growth_step_count_ = 0;
     growth_command_count_ = 0;
-    return;
+    return false;
   }
-  growth_reply_count_ += replies.count;
   // With the replies, this is constant for a client that limits its outstanding commands.
   const size_t command_count = remaining_count + replies.count;
   if (now < growth_time_ + min_growth_step_duration ||
       command_count <
           growth_command_count_ + growth_command_count_ / 8 + min_growth_command_count) {
-    return;
-  }
-  if (growth_step_count_ == 0) {
-    growth_start_time_ = now;
-    growth_reply_count_ = 0;
+    return false;
   }
   growth_time_ = now;
   growth_command_count_ = command_count;
   if (growth_step_count_ < min_growth_step_count) ++growth_step_count_;
-  const Duration growth_duration = now - growth_start_time_;
-  const bool has_long_backlog =
-      growth_step_count_ == min_growth_step_count && growth_duration >= min_backlog_duration &&
-      1.0 * remaining_count * growth_duration >= 1.0 * growth_reply_count_ * min_backlog_duration;
-  if (has_long_backlog ||
-      (is_input_growing() && counts_.lagging_count >= min_connection_count && !is_lagging())) {
+  // The end of an outage makes one step with a long latency.
+  const bool was_late =
+      std::exchange(growth_latency_, replies.latency) >= min_lagging_latency * 2 / 3;
+  const bool is_late = was_late && replies.latency >= min_lagging_latency;
+  const bool is_joining = !is_lagging() && counts_.lagging_count >= min_connection_count;
+  if ((is_late && growth_step_count_ == min_growth_step_count) ||
+      (is_joining && is_input_growing())) {
     start_lagging(now);
   }
+  return true;
 }
 
 void LoadShedder::start_lagging(MonotonicTime now) {

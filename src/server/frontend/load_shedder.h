@@ -58,15 +58,19 @@ class ReactorShedder {
 // commands are refused only once several connections of the node, none of them a bulk load, are in
 // one of these states although they make progress:
 //
-// - Lagging: the unanswered input has grown for `min_backlog_duration`, and answering it would take
-//   as long again. Commands for congested destinations are refused. Stalls of any node do not cause
-//   this, however frequent, as long as the connection catches up between them.
-// - Backlogged: the window has stayed full, so no single destination is the cause. Any command
-//   beyond the window is refused too, which costs far less than finding its destination.
+// - Lagging: the unanswered input keeps growing, and the replies have become as late as
+//   `min_lagging_latency`. Commands for congested destinations are refused. Stalls do not cause
+//   this, however frequent or long, if the connection catches up after each.
+// - Backlogged: the window has stayed full too, so no single destination is the cause. A command
+//   that has waited for it is refused, which costs far less than finding its destination. A shorter
+//   wait is not, so the state ends as soon as the cluster can carry the load.
 class LoadShedder {
  public:
   static constexpr size_t min_connection_count = 4;
+  // About a third of the timeout. The rest is for refusals to take effect.
+  static constexpr Duration min_lagging_latency = 1500ms;
   static constexpr Duration min_backlog_duration = 1s;
+  static constexpr Duration min_refused_wait = 200ms;
   // A connection that sends this many writes in a row, or only writes, is a bulk load.
   static constexpr uint64_t bulk_write_count = 256;
 
@@ -94,7 +98,8 @@ class LoadShedder {
 
   // A request starts while no other awaits its reply.
   void record_first_request(MonotonicTime now) { progress_time_ = round_start_time_ = now; }
-  void record_replies(MonotonicTime now, const Replies& replies);
+  // Returns true if they show that the connection is falling behind, which precedes lagging.
+  bool record_replies(MonotonicTime now, const Replies& replies);
 
   // All input has been consumed, or the connection is waiting for its client.
   void record_no_backlog(MonotonicTime now);
@@ -117,7 +122,8 @@ class LoadShedder {
 
   bool is_bulk_load() const { return consecutive_write_count_ >= bulk_write_count; }
   void record_round_progress(MonotonicTime now, const Replies& replies);
-  void record_growth(MonotonicTime now, const Replies& replies);
+  // Returns whether it has made a growth step.
+  bool record_growth(MonotonicTime now, const Replies& replies);
   void start_lagging(MonotonicTime now);
   void update_lag_state(MonotonicTime now);
   void set_lag_state(SheddingState state);
@@ -134,8 +140,7 @@ class LoadShedder {
   uint32_t round_pending_count_ = 0;
   // A growth step is a new maximum of the unanswered commands, since they last fell by half.
   uint32_t growth_command_count_ = 0;
-  uint64_t growth_reply_count_ = 0;  // Since the first step.
-  MonotonicTime growth_start_time_;
+  Duration growth_latency_{};  // At the last step.
   MonotonicTime growth_time_;
   MonotonicTime lag_time_;
   uint8_t growth_step_count_ = 0;

@@ -76,7 +76,7 @@ void RequestRecorder::record_result(Request& request, uint32_t cost, MonotonicTi
 void RequestRecorder::record_client_cost(Session& session, const CommandSpec& command, int64_t cost,
                                          MonotonicTime now) {
   const auto& identity = get_identity(session);
-  ClientEntry& entry = client_costs_.get_entry(session.usage.group_hash, now);
+  ClientEntry& entry = client_load_.get_entry(session.usage.group_hash, now);
   entry.weight.add_value(cost, now);
   entry.connection = identity;
   // The bound lets the vote follow a client that changes its commands.
@@ -183,7 +183,7 @@ TopReport RequestRecorder::create_top_report(NodeId local_node) const {
     report.commands.push_back(
         {std::string(command.name), get_rate(entry.cost), get_rate(entry.request_count)});
   }
-  client_costs_.visit_entries(now, [&](size_t /*hash*/, const ClientEntry& entry) {
+  client_load_.visit_entries(now, [&](size_t /*hash*/, const ClientEntry& entry) {
     report.clients.push_back(
         {*entry.connection, local_node, std::string(entry.command->name), get_rate(entry.weight)});
   });

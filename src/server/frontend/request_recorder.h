@@ -104,7 +104,7 @@ class RequestRecorder {
   std::vector<CommandTotals> new_command_costs_;
   std::vector<CommandEntry> command_costs_;
   std::array<trace::LatencyHistogram, 2> durations_;
-  trace::RecentTable<size_t, ClientEntry> client_costs_;  // By the hash of the client's group.
+  trace::RecentTable<size_t, ClientEntry> client_load_;  // By the hash of the client's group.
   trace::RecentTable<graph::ListId, ListEntry> list_costs_;
   trace::RecentTable<WaitKey, WaitEntry> waits_;
   std::vector<SlowRequest> slow_requests_;  // A ring buffer.
