@@ -37,7 +37,7 @@ Admission AdmissionController::decide_admission(const CommandSpec* command, Sock
     return is_yielding ? Admission::Wait : Admission::Start;
   }
   // Backpressure ends only while the node waits for input, and until then writes expire.
-  const bool is_overdue = socket.has_backpressure ||
+  const bool is_overdue = socket.backpressure_duration != 0ns ||
                           reactor.get_time() - socket.receive_time >= LoadShedder::min_refused_wait;
   const bool has_backlog =
       socket.has_unread_input || (is_overdue && (shedder_.is_backlogged() ||
@@ -48,8 +48,9 @@ Admission AdmissionController::decide_admission(const CommandSpec* command, Sock
   // Refusals need memory too, and do not help a client that is slow to read its replies.
   const bool can_refuse = is_refusable(command) && has_backlog && !is_limited_by_dependencies &&
                           !socket.is_output_blocked && !is_small_memory_exhausted();
-  return can_refuse && shedder_.record_full_window(reactor.get_time()) ? Admission::Refuse
-                                                                       : Admission::Wait;
+  return can_refuse && shedder_.record_full_window(reactor.get_time(), socket.backpressure_duration)
+             ? Admission::Refuse
+             : Admission::Wait;
 }
 
 bool AdmissionController::must_yield(const CommandSpec* command, SocketState socket,

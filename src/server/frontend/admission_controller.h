@@ -28,9 +28,9 @@ enum class Admission : uint8_t {
 class AdmissionController {
  public:
   struct SocketState {
-    bool has_unread_input = false;  // The node cannot read further ahead.
-    bool has_long_input = false;    // Many commands follow this one in the input buffer.
-    bool has_backpressure = false;  // See ArrivalTracker::get_backpressure_duration().
+    bool has_unread_input = false;     // The node cannot read further ahead.
+    bool has_long_input = false;       // Many commands follow this one in the input buffer.
+    Duration backpressure_duration{};  // See ArrivalTracker.
     bool is_output_blocked = false;
     MonotonicTime receive_time;  // Of the command.
   };

@@ -271,7 +271,7 @@ bool Connection::dispatch_command(Arguments arguments, size_t size_bytes) {
   const CommandDeadlines deadlines = input_.find_deadlines(size_bytes);
   const Admission admission = admission_.decide_admission(
       command,
-      {!is_socket_drained_, has_long_input, arrivals_.get_backpressure_duration() != 0ns,
+      {!is_socket_drained_, has_long_input, arrivals_.get_backpressure_duration(),
        is_output_blocked(), deadlines.receive_time},
       frontend_.get_reactor());
   if (admission == Admission::WaitForMemory) [[unlikely]] {

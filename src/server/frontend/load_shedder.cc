@@ -16,6 +16,8 @@ constexpr int catch_up_factor = 3;
 constexpr Duration max_catch_up_duration = 5s;
 // An outage delays one round, or two if its shards return at different times.
 constexpr uint8_t min_overload_round_count = 3;
+// Stalls can recur for longer than any outage. Twice this much backpressure expires the connection.
+constexpr Duration max_backpressure_duration = 2s;
 
 constexpr Duration max_prompt_latency = 30ms;
 // A finite pipeline or the backlog of an outage makes one step, because a step needs a reply. A
@@ -55,12 +57,15 @@ LoadShedder::~LoadShedder() {
   set_counted_flag(is_backlogged_, false, counts_.backlogged_count);
 }
 
-bool LoadShedder::record_full_window(MonotonicTime now) {
+bool LoadShedder::record_full_window(MonotonicTime now, Duration backpressure_duration) {
   const Duration interval = now - std::exchange(full_window_time_, now);
   const bool is_progressing = std::max(interval, now - progress_time_) <= max_progress_interval;
   if ((is_progressing && now >= catch_up_deadline_) ||
       consecutive_slow_round_count_ == min_overload_round_count) {
     backlog_duration_ += std::min(interval, min_backlog_duration / 2);
+  }
+  if (is_progressing && backpressure_duration >= max_backpressure_duration) {
+    backlog_duration_ = min_backlog_duration;
   }
   if (is_bulk_load()) backlog_duration_ = {};
   set_counted_flag(is_backlogged_, backlog_duration_ >= min_backlog_duration,

@@ -93,8 +93,9 @@ class LoadShedder {
     consecutive_write_count_ = is_write ? consecutive_write_count_ + 1 : 0;
   }
 
-  // A command found the window full. Returns whether to refuse it.
-  bool record_full_window(MonotonicTime now);
+  // A command found the window full. Returns whether to refuse it. For `backpressure_duration`, see
+  // ArrivalTracker.
+  bool record_full_window(MonotonicTime now, Duration backpressure_duration = {});
 
   // A request starts while no other awaits its reply.
   void record_first_request(MonotonicTime now) { progress_time_ = round_start_time_ = now; }

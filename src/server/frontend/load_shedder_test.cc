@@ -55,6 +55,15 @@ TEST_F(LoadShedderTest, RefusesNothingWhileTheOldestRequestIsBlocked) {
   for (int count = 0; count < 400; ++count) ASSERT_FALSE(shedder.record_full_window(now += 10ms));
 }
 
+TEST_F(LoadShedderTest, RefusesTheBacklogOfRecurringStallsBeforeItsWritesExpire) {
+  const MonotonicTime start_time = now;
+  for (int round = 0; !shedder.record_full_window(now, now - start_time); ++round) {
+    shedder.record_replies(now += round % 10 == 0 ? 300ms : 10ms, one_reply);
+    ASSERT_LT(now - start_time, 2500ms);
+  }
+  EXPECT_GE(now - start_time, 2s);
+}
+
 TEST_F(LoadShedderTest, BoundsTheCatchUpAfterALongOutage) {
   wait_for_window(60s);
   EXPECT_LE(measure_time_until_refusal(), 6s);
