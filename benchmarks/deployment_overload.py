@@ -145,7 +145,9 @@ def measure_noisy_clients(driver: Driver, cluster: Cluster) -> Measurement:
     names = [*batches_by_name, *tools_by_name]
     period = duration + SETTLING_SECONDS
     figures = {}
-    with run_under_load(driver, cluster, len(names) * period) as run:
+    ports = cluster.ports[1:] if driver.options.bypass_noisy_node else cluster.ports
+    workload_driver = replace(driver, deployment=replace(driver.deployment, ports=ports))
+    with run_under_load(workload_driver, cluster, len(names) * period) as run:
         for index, name in enumerate(names):
             run.wait_until_second(FAULT_SECOND + index * period)
             end_time = time.time() + duration

@@ -84,6 +84,7 @@ def parse_options() -> argparse.Namespace:
     add("--reads-per-core", type=float, default=500, help="slow reads per second (default 500)")
     add("--cpu-share", type=float, default=0.25, help="of the node in slow-cpu (default 0.25)")
     add("--bypass-slow-node", action="store_true", help="connects no client to the slow node")
+    add("--bypass-noisy-node", action="store_true", help="leaves a node to the noisy clients")
     add("--skip-verify", action="store_true", help="omits `verify` after an event")
     add("--split-defaults", choices=SPLIT_DEFAULTS, default="current", help="the server's release")
     add("--split-scale", type=float, default=1.0, help="multiplies the split limits")
