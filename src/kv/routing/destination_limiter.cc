@@ -60,7 +60,7 @@ void DestinationLimiter::update_baseline(const RouterSample& sample) {
     return entry.second.idle_sample_count > max_idle_sample_count;
   });
   const Duration baseline = thresholds_.baseline;
-  const Duration change = std::min(max_age, 2 * baseline + 1ms) - baseline;
+  const Duration change = sample.empty() ? 0ns : std::min(max_age, 2 * baseline + 1ms) - baseline;
   thresholds_ = {.baseline = baseline + change / (change > 0ns ? 2 : 8)};
 }
 

@@ -184,8 +184,10 @@ void Frontend::update_budget(cluster::Node& node) {
   load.set_reactor_cost(reactor_.get_index(),
                         budget_.fair_share.get_light_cost(reactor_.get_time()));
   budget_.fair_share.set_cluster_cost(load.get_cluster_cost());
+  const Duration usual_age = node.get_router(reactor_.get_index()).get_usual_request_age();
+  budget_.shedder.set_usual_request_age(usual_age);
   const bool is_latency_bound =
-      node.get_router(reactor_.get_index()).get_usual_request_age() >= min_long_request_age &&
+      usual_age >= min_long_request_age &&
       reactor_.get_scheduler().get_utilization() < max_latency_bound_utilization;
   budget_.window_scale = is_latency_bound ? 2 : 1;
 }

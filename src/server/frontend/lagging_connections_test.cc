@@ -76,6 +76,12 @@ TEST_F(LaggingConnectionsTest, ShedsOnceAGrowingBacklogDelaysRepliesByAThirdOfTh
   EXPECT_LT(run_until_shedding(send_steadily(40), 10s), 500ms);
 }
 
+TEST_F(LaggingConnectionsTest, ShedsSoonerWhereRequestsAreUsuallyFast) {
+  reactor_shedder_.set_usual_request_age(1ms);
+  open_connections(4);
+  EXPECT_LT(run_until_shedding(send_steadily(40), 10s), 700ms);
+}
+
 TEST_F(LaggingConnectionsTest, ShedsASlightOverloadToo) {
   open_connections(4);
   EXPECT_EQ(run_until_shedding(send_steadily(21), 31s), 31s);

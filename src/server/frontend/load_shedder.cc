@@ -121,10 +121,10 @@ bool LoadShedder::record_growth(MonotonicTime now, const Replies& replies) {
   growth_time_ = now;
   growth_command_count_ = command_count;
   if (growth_step_count_ < min_growth_step_count) ++growth_step_count_;
+  const Duration lagging_latency = reactor_shedder_.get_lagging_latency();
   // The end of an outage makes one step with a long latency.
-  const bool was_late =
-      std::exchange(growth_latency_, replies.latency) >= min_lagging_latency * 2 / 3;
-  const bool is_late = was_late && replies.latency >= min_lagging_latency;
+  const bool was_late = std::exchange(growth_latency_, replies.latency) >= lagging_latency * 2 / 3;
+  const bool is_late = was_late && replies.latency >= lagging_latency;
   const bool is_joining = !is_lagging() && counts_.lagging_count >= min_connection_count;
   if ((is_late && growth_step_count_ == min_growth_step_count) ||
       (is_joining && is_input_growing())) {

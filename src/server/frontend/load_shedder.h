@@ -2,6 +2,7 @@
 // journal/admission-control.md and journal/admission-by-destination.md.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <cstdint>
 #include <utility>
@@ -31,6 +32,14 @@ class ReactorShedder {
   static constexpr Duration min_pooled_latency = 250ms;
   static constexpr int min_pooled_connection_count = 128;
 
+  // Where requests are usually fast, a growing delay is clear sooner, and an earlier refusal leaves
+  // a shorter queue. The limit is about a third of the timeout; the rest is for refusals to act.
+  void set_usual_request_age(Duration age) {
+    lagging_latency_ =
+        std::clamp(lagging_latency_to_age_ratio * age, min_lagging_latency, max_lagging_latency);
+  }
+  Duration get_lagging_latency() const { return lagging_latency_; }
+
   void record_refusal(MonotonicTime now) { refusal_time_ = now; }
   // Returns the state that follows a symptom at `symptom_time`, unless it has been Off since.
   SheddingState get_state_after(MonotonicTime symptom_time, MonotonicTime now) const {
@@ -45,6 +54,11 @@ class ReactorShedder {
   SheddingState get_pool_state() const { return pool_state_; }
 
  private:
+  static constexpr int lagging_latency_to_age_ratio = 100;
+  static constexpr Duration min_lagging_latency = 300ms;
+  static constexpr Duration max_lagging_latency = 1500ms;
+
+  Duration lagging_latency_ = max_lagging_latency;
   MonotonicTime refusal_time_;
   MonotonicTime exhaustion_time_;
   MonotonicTime period_start_time_;
@@ -59,7 +73,7 @@ class ReactorShedder {
 // one of these states although they make progress:
 //
 // - Lagging: the unanswered input keeps growing, and the replies have become as late as
-//   `min_lagging_latency`. Commands for congested destinations are refused. Stalls do not cause
+//   the lagging latency. Commands for congested destinations are refused. Stalls do not cause
 //   this, however frequent or long, if the connection catches up after each.
 // - Backlogged: the window has stayed full too, so no single destination is the cause. A command
 //   that has waited for it is refused, which costs far less than finding its destination. A shorter
@@ -67,8 +81,6 @@ class ReactorShedder {
 class LoadShedder {
  public:
   static constexpr size_t min_connection_count = 4;
-  // About a third of the timeout. The rest is for refusals to take effect.
-  static constexpr Duration min_lagging_latency = 1500ms;
   static constexpr Duration min_backlog_duration = 1s;
   static constexpr Duration min_refused_wait = 200ms;
   // A connection that sends this many writes in a row, or only writes, is a bulk load.
