@@ -1,5 +1,7 @@
 # Admission by cost
 
+[last-resort-refusals.md](last-resort-refusals.md) revises this.
+
 ## Problem
 
 A connection's window counted only the bytes of commands and replies, and was the same whatever others suffered. So one

@@ -1,5 +1,7 @@
 # Admission by destination
 
+[last-resort-refusals.md](last-resort-refusals.md) revises this.
+
 ## Problem
 
 On 24 machines, 57% of the peak failed while the median server's reactors used a quarter of their cores. One disk was

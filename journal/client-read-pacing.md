@@ -26,3 +26,4 @@ The 99th percentile at 150,000 operations a second did not improve: it was 55 ms
 On a second machine at 90,000 operations a second per core, which was near saturation, 4 of 6 runs with pacing had
 `OVERLOADED` errors. The runs without pacing reported none. The cause is unknown, and the other results of those runs
 were lost. Repeat that comparison first if refusals appear below saturation.
+[last-resort-refusals.md](last-resort-refusals.md) has the probable cause.

@@ -1,5 +1,7 @@
 # Moving leaders off a slow node
 
+[last-resort-refusals.md](last-resort-refusals.md) revises this.
+
 ## Problem
 
 Replies on a connection are ordered, so one slow leader delays the clients of every node. With one node of
