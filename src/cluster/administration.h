@@ -28,6 +28,7 @@ struct NodeStatus {
   std::vector<NodeId> unreachable_peers;  // Of the nodes with which it shares a shard.
   // Its process started on an empty data directory, and has replaced a member.
   bool has_replaced_missing_store = false;
+  bool is_verifying = false;  // See ReplicaReport.
 };
 
 struct ShardReport {

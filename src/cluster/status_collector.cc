@@ -78,9 +78,10 @@ ShardReport assess_shard(const kv::Route& route, const kv::ShardStatus* leader_s
   });
   shard.is_available =
       has_leader && !shard.status.is_stalled && has_majority(descriptor, is_healthy);
-  // These prove no outage: a stopping node still votes, and a report can predate a split.
+  // These prove no outage: a stopping or verifying node still votes, and a report can predate a
+  // split.
   mark_lagging_if([&](NodeId node, const ReplicaReport& report) {
-    return report.is_stopping ||
+    return report.is_stopping || report.is_verifying ||
            (report.packed_shard_ids && !locations.contains({descriptor.id, node}));
   });
   std::erase_if(healthy_voters, std::not_fn(is_healthy));
@@ -138,6 +139,7 @@ void copy_node_state(const ClusterView& view, const ReplicaReport& report, NodeS
   node.is_starting = report.is_starting;
   node.unreachable_peers = report.unreachable_peers;
   node.is_stopping = report.is_stopping;
+  node.is_verifying = report.is_verifying;
   node.slowness = report.slowness;
   node.superseded_history_count = report.superseded_history_count;
   node.superseded_log_tail_count = report.superseded_log_tail_count;
@@ -268,6 +270,7 @@ ResultTask<ReplicaReport> StatusCollector::create_report() {
   if (!cache_.is_member()) co_return absl::UnavailableError("the node is not a member yet");
   const bool is_starting = context_.phase == NodePhase::Starting;
   std::vector<kv::ShardStatus> replicas = co_await stores_.list_local_replicas();
+  const bool is_verifying = std::ranges::any_of(replicas, &kv::ShardStatus::is_verifying);
   ByteBuffer output;
   ByteBuffer shard_ids;
   std::vector<NodeId> unreachable_peers;
@@ -298,7 +301,8 @@ ResultTask<ReplicaReport> StatusCollector::create_report() {
                           std::string(shard_ids.view()),
                           std::move(unreachable_peers),
                           context_.was_data_directory_empty,
-                          context_.superseded_log_tail_count};
+                          context_.superseded_log_tail_count,
+                          is_verifying};
 }
 
 Task<ReplicaReports> StatusCollector::query_directly(std::vector<NodeId> nodes) {

@@ -28,6 +28,7 @@ struct ReplicaReport {
   std::vector<NodeId> unreachable_peers;  // See NodeStatus.
   bool was_data_directory_empty = false;
   uint64_t superseded_log_tail_count = 0;
+  bool is_verifying = false;  // Its replicas serve, but can still turn out to be damaged.
 };
 
 using ReplicaReports = absl::btree_map<NodeId, ReplicaReport>;  // Of the nodes that answered.

@@ -115,10 +115,10 @@ Task<> ReactorStore::replay_offline() {
 // Apply reads no row, so even a replica whose rows are damaged replays its whole log first.
 Task<> ReactorStore::start_replicas() {
   const MonotonicTime verification_deadline = get_time() + max_verification_delay;
-  const auto is_verified = std::make_shared<bool>(false);
-  spawn_task(verify_recovered_slices(context_, replicas_), [is_verified] { *is_verified = true; });
+  is_verifying_ = true;
+  spawn_task(verify_recovered_slices(context_, replicas_), [this] { is_verifying_ = false; });
   co_await wait_for_replay();
-  while (!*is_verified && get_time() < verification_deadline) {
+  while (is_verifying_ && get_time() < verification_deadline) {
     co_await sleep_for(context_.reactor, replay_poll_interval);
   }
   log_debug("reactor {} has replayed its log", context_.reactor.get_index());
@@ -161,6 +161,7 @@ std::optional<ShardStatus> ReactorStore::describe_replica(Replica& replica) {
   status.unapplied_size_bytes = replica.get_unapplied_size_bytes();
   status.is_quarantined = replica.get_raft().get_hard_state().is_quarantined;
   status.is_damaged = replica.is_damaged();
+  status.is_verifying = is_verifying_;
   status.needs_repair = leader != nullptr && replica.get_state_machine().needs_repair();
   status.vote_threshold = replica.get_raft().get_vote_threshold();
   if (replica.get_raft().get_configuration() != replica.get_descriptor().configuration) {

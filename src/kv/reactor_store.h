@@ -111,6 +111,7 @@ class ReactorStore final : public Store, private ReplicaHost {
   Callback<const Route&> route_listener_;
   std::multiset<ShardId> running_checksums_;
   bool is_leadership_avoided_ = false;
+  bool is_verifying_ = false;  // See verify_recovered_slices().
   bool is_draining_ = false;
 };
 

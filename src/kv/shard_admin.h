@@ -44,6 +44,8 @@ struct ShardStatus {
   // See ShardState. Set only in the reply to Describe.
   std::vector<std::pair<ShardId, raft::TermHistory>> merged_histories;
   bool needs_repair = false;  // See StateMachine. Set by Store::list_replicas, on a leader.
+  // Its reactor has yet to verify the files that it started with. Set by Store::list_replicas.
+  bool is_verifying = false;
 };
 
 enum class AdminOperation : uint8_t {

@@ -1,6 +1,7 @@
 """Signals and health reports while a node's disk delays its start."""
 
 from collections.abc import Callable
+from typing import Any
 
 import pytest
 import redis
@@ -65,7 +66,14 @@ def test_replay_reads_no_data_file_and_reads_wait_for_theirs(killed_node: Node) 
     faults = FileFaults(killed_node)
     faults.set_rule("read", "block", ".deltas$")
     killed_node.start()
-    killed_node.cluster.wait_until_healthy()
+
+    def read_status() -> dict[str, Any]:
+        return dict(killed_node.cluster.run_json("status", check=False))
+
+    wait_until(lambda: not read_status()["unavailable_shard_count"], "every shard is available")
+    status = read_status()
+    assert not status["healthy"]
+    assert "is still verifying" in str(status["warnings"])
     with pytest.raises(redis.ResponseError):
         scan_list(killed_node.connect(), "OUT", 1)
     assert faults.count_faults() > 0

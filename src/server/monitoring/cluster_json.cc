@@ -55,6 +55,7 @@ std::vector<std::string> list_warnings(const cluster::ClusterStatus& status) {
         warnings.push_back(fmt::format("Node {} {}", node.record.client_address, predicate));
     };
     warn_if(node.is_starting, "is starting");
+    warn_if(node.is_verifying, "is still verifying the files that it started with");
     warn_if(node.is_stopping, "is stopping");
     warn_if(node.record.is_disk_full, "is short of disk space; its shards refuse new data");
     warn_if(node.slowness != cluster::Slowness::None,
