@@ -70,3 +70,14 @@ each link. A cold one waits for its pages in the same request, where it fell bac
 A search in a general page missed the processor's cache twice in each step. It now prefetches the offsets and the last eighth of the rows.
 The export of a forward hub of 1M edges fell from 3.56 to 2.47 s of server time, against 2.56 s for `36f6e7a`. Inlining the comparison of
 short suffixes came after that run. A packed encoding for index entries was therefore not needed.
+
+## Checks that found no gap
+
+Three nodes and the driver shared one busy core, so these are single runs whose latencies prove nothing.
+
+| Case | Result |
+|---|---|
+| Random, dense and time-ordered IDs, at size 0.01 and saturation | 9.3, 9.3 and 9.2 µs of server time for each operation |
+| A page right after the newest, the oldest or a random 90% of a hub of 500,000 are removed | 1.15, 1.06 and 1.04 times the server time before. The ratios of the p50 varied from 0.5 to 4 between runs. |
+| The oldest page of a hub of 94 sub-partitions, after its oldest 90% are removed | 20 peer messages, against 2 before |
+| One cursor scans the largest hub at size 0.05, beside 6,000 operations/s | 7.4M links/s, but the scan lasted only 0.04 s |
