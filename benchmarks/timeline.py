@@ -28,6 +28,9 @@ def compute_p99_ms(histograms: Sequence[Any]) -> float:
 
 
 def compute_worst_p99_ms(seconds: Sequence[Any]) -> float:
+    """NaN without any second."""
+    if not seconds:
+        return math.nan
     return max(compute_p99_ms([second[kind] for second in seconds]) for kind in OPERATION_KINDS)
 
 

@@ -23,7 +23,7 @@ Steal time was at most 0.22%. `inf` is the second of the kill, in which over 1% 
 With a domain down, the survivors loaded 0.12 pages per operation for as long as it lasted. With one node down they loaded 0.05.
 
 The local runs below have six nodes of one core and 32M edges on tmpfs, beside compilers. They have 260 MiB each, which leaves about as
-much cache for each edge as the full size has. Each figure is one run.
+much cache for each edge as the full size has. Each figure is one run, or a list of runs.
 
 ## Disjoint triples
 
@@ -55,7 +55,7 @@ prefetch read no page until every slice was open. Reading the new leaders' pages
 | Two prefetch workers, busy slices first and unpaced, and at most 32 loads meanwhile | 97,100 | 6 |
 | The same with at most 8 loads | 900 | 3 |
 | A window that shrinks while loads take over 16 ms, and the prefetch waits for openings | 131,900 | 6 |
-| **Four loads for 2 s after the disk has shown saturation, and queued loads take prefetched pages** | 1,500; 12,600 | 2; 4 |
+| **Four loads for 2 s after the disk has shown saturation, and queued loads take prefetched pages** | 1,500; 12,600; 0 | 2; 4; 3 |
 
 The window settled at 40 loads, which still took half of the disk. A fixed limit would harm a fast disk: for the user's 40B edges, the
 prefetch takes about 10 s and itself delays loads by about 8 ms, so 8 loads would serve a quarter of the misses that the disk could.
@@ -77,5 +77,31 @@ next one was due.
 |---|---|
 | Installations within 100 ms and removals within 1 s share a paced checkpoint. Each used to start an unpaced one. | None on tmpfs at 18,000 per core: growing and shrinking had a p99 of 14.5 ms before and 15.0 after. |
 | A repair's snapshots are guaranteed 7% of a core instead of 3% | None where the senders had spare time: 101 MB/s before, and 69 with 9%, whose last replicas started late. |
+| A node with a network delay of 100 ms transfers all its leaders at once | A simulated test with a growing delay had three pauses in turn, and a p75 of 104 ms. It now passes, but 5 of 32 other seeds still failed it, against 4 of 24: their evacuation ended only 6.3 s after the delay began. |
 
 Snapshots from followers are still not built. After the loss of a domain every survivor leads and sends, and after that of a node all its peers do.
+
+## At full size
+
+`ca4aed44` with a temporary log of the causes of slow requests, on the machine type of the baseline. The nodes held 160M edges in 1,024 MiB
+each, loaded in bulk. That is twice the baseline's size, and other work had landed too, so the two do not isolate these changes.
+No answer was wrong, `verify` was clean after the last event, and steal time was at most 0.18%. The seconds before the events had a p99 of 14 to 19 ms.
+A control directly after the load had 31 ms, with 0.53% steal time.
+
+| Event | Worst p99 of each second, ms | Result |
+|---|---|---|
+| A domain is down from 5 to 35 s | 29 12 13 14 13 inf 1196 508 22 29 19 17 19 16 18 16 18 18 18 16 18 19 18 20 20 22 18 18 20 16 20 18 23 22 17 **75 49 42 28 38 44** 22 19 18 17 16 16 17 17 14 12 11 | 19.7 ms while down, at 0.06 loads per operation. Caught up in 4.8 s, at 44 ms. No error reply. |
+| A node is wiped at 5 s, and starts at 10 s | 20 12 10 10 12 inf 270 16 12 14 23 19 17 20 24 18 18 20 16 22 20 18 16 22 22 16 17 18 15 16 19 17 24 13 13 14 14 15 | 128 MB/s at 19.2 ms. 127 error replies in the second of its start. |
+| A domain is down from 5 to 23 s, and returns by snapshots | 19 11 12 12 12 inf inf inf inf 18 17 18 18 18 25 34 22 21 25 24 34 29 20 25 133 75 40 35 38 44 40 52 50 51 57 47 76 55 47 53 54 55 56 53 52 52 61 65 83 58 50 44 49 53 70 162 104 80 58 51 | 287,000 error replies in the 3 s after the kill. 573 of about 645 snapshots after 37 s, at 96 ms. |
+| Three nodes join at 5 s, and leave from 40 s on | 24 16 12 11 12 20 19 17 20 26 70 48 26 23 19 20 25 25 21 27 59 23 20 23 26 22 26 37 27 27 28 28 20 17 26 15 45 15 15 12 15 27 24 31 22 88 24 29 24 19 22 24 25 21 32 25 27 21 20 21 23 30 18 21 24 29 29 20 21 26 26 23 20 19 20 | 5.1 GB moved in 35 s, and back in 38 s, at 31 ms. No error. |
+
+## What stands in the way
+
+1. **A kill delays every connection by 1.1 to 1.5 s.** The survivors notice it after 0.1 s, and elect at once. The time is then in `hop`: the new
+   leaders index their deltas, prefetch 140,000 pages or more and serve misses, on reactors that also have a backlog. That was not profiled.
+2. **Four caches barely hold what six did.** The pages that requests read take about 20 bytes per edge. The survivors of a domain are at the
+   latency target before any transfer begins. With a short `log-retention-ms`, the abandoned logs also fill the memory for Raft entries, which raised the loads by half.
+3. **Transfers delay log syncs on a shared disk.** `log` is 15 to 25 ms of the slowest writes while replicas move or are replaced, but 4 to 6 ms in a
+   rebuild at a similar rate, which deletes no file. The file system has `discard`. A local test of writes against deletions was lost in the noise of other users.
+   The scheduler does not stop this: a guarantee yields only to delays above those of the last 2 s, and a node without clients is not paced.
+4. **Returned nodes regain few leaders of hubs' sub-partitions,** 80 to 86 leaders in all against 120, because each hub is balanced by itself.
