@@ -57,6 +57,19 @@ absl::StatusOr<Report> run_backup(const BackupCommandOptions& options) {
                        /*is_increment=*/!options.backup.base_directory.empty());
 }
 
+// CHANGES.MARKPURGE accepts any bytes. Returns null unless they are JSON of a small depth, because
+// the size of an indented report grows with the square of that.
+Json parse_purge_filters(const std::string& filters) {
+  constexpr int max_depth = 8;
+  bool is_too_deep = false;
+  const auto check_depth = [&](int depth, Json::parse_event_t, Json&) {
+    is_too_deep |= depth > max_depth;
+    return !is_too_deep;
+  };
+  const Json fields = Json::parse(filters, check_depth, /*allow_exceptions=*/false);
+  return is_too_deep || fields.is_discarded() ? Json() : fields;
+}
+
 absl::StatusOr<Report> run_restore(const RestoreCommandOptions& options) {
   ASSIGN_OR_RETURN(const auto chains, bulk::validate_chains(options.selection));
   std::optional<bulk::ClientPool> pool;
@@ -74,9 +87,7 @@ absl::StatusOr<Report> run_restore(const RestoreCommandOptions& options) {
   report.fields["later_purges"] = Json::array();
   std::string purge_lines;
   for (const auto& [vertex, time_ms, filters] : summary.later_purges) {
-    // CHANGES.MARKPURGE accepts any bytes.
-    const Json parsed_filters = Json::parse(filters, nullptr, /*allow_exceptions=*/false);
-    const Json fields = parsed_filters.is_discarded() ? Json() : parsed_filters;
+    const Json fields = parse_purge_filters(filters);
     purge_lines +=
         fmt::format("The later purge of vertex {} at {} is not applied; its filters are {}\n",
                     vertex, bulk::format_commit_time(time_ms), fields.dump());

@@ -118,6 +118,21 @@ uint64_t choose_end_time_ms(client::Client& client) {
   return std::clamp(local_time_ms, latest_time_ms, latest_time_ms + max_commit_time_lag_ms);
 }
 
+// `base` is null for a full backup.
+std::string get_base_checksum(const BackupPart* base) {
+  return base == nullptr ? "" : base->manifest.checksum;
+}
+
+absl::Status check_resumed_part(const fs::path& path, const Manifest& manifest,
+                                const std::string& cluster_id, const BackupPart* base) {
+  if (manifest.cluster_id == cluster_id && manifest.base_checksum == get_base_checksum(base)) {
+    return absl::OkStatus();
+  }
+  return absl::FailedPreconditionError(fmt::format(
+      "cannot resume {}: it was started {}", path.string(),
+      manifest.cluster_id != cluster_id ? "on another cluster" : "with another --incremental"));
+}
+
 // Writes one part of a backup. Each step continues from `state_`.
 class PartWriter {
  public:
@@ -142,7 +157,6 @@ class PartWriter {
  private:
   absl::Status load_state(Partition partition, const BackupPart* base) {
     const std::string& cluster_id = client_.get_options().cluster_id;
-    const std::string base_checksum = base == nullptr ? "" : base->manifest.checksum;
     const fs::path& path = directory_.get_path();
     ASSIGN_OR_RETURN(const nlohmann::json checkpoint, directory_.read_checkpoint());
     if (fs::exists(path / manifest_name)) {
@@ -151,16 +165,11 @@ class PartWriter {
       checkpoint.get_to(state_);
     } else {
       manifest_ = {absl::FormatTime(absl::RFC3339_sec, absl::Now(), absl::UTCTimeZone()),
-                   cluster_id, partition, base_checksum};
+                   cluster_id, partition, get_base_checksum(base)};
       start_state(base);
       return absl::OkStatus();
     }
-    if (manifest_.cluster_id != cluster_id || manifest_.base_checksum != base_checksum) {
-      return absl::FailedPreconditionError(
-          fmt::format("cannot resume {}: it was started {}", path.string(),
-                      manifest_.cluster_id != cluster_id ? "on another cluster"
-                                                         : "with another --incremental"));
-    }
+    RETURN_IF_ERROR(check_resumed_part(path, manifest_, cluster_id, base));
     if (base == nullptr && !checkpoint.is_null()) RETURN_IF_ERROR(check_no_new_loss());
     print_message(fmt::format("resuming the backup that began at {}, after {} records",
                               manifest_.start_time, count_records(manifest_.list_files())));
@@ -231,9 +240,9 @@ class PartWriter {
   absl::Status copy_increment(const BackupPart& base) {
     const absl::Status status = copy_changes();
     if (!absl::IsNotFound(status)) return status;
-    return absl::NotFoundError(
-        fmt::format("the change stream has a gap since {}, so take a full backup: {}",
-                    base.directory.string(), std::string(status.message())));
+    return absl::NotFoundError(fmt::format(
+        "the change stream has a gap since {}, so take a full backup in another directory: {}",
+        base.directory.string(), std::string(status.message())));
   }
 
   absl::Status scan_edges() {
@@ -392,27 +401,36 @@ absl::StatusOr<std::vector<BackupPart>> find_bases(const BackupOptions& options,
 
 absl::StatusOr<std::vector<Manifest>> create_backup(ClientPool& pool,
                                                     const BackupOptions& options) {
+  const std::string& cluster_id = pool.get_control_client().get_options().cluster_id;
   std::vector<BackupPart> bases;
   if (!options.base_directory.empty()) {
-    ASSIGN_OR_RETURN(bases,
-                     find_bases(options, pool.get_control_client().get_options().cluster_id));
+    ASSIGN_OR_RETURN(bases, find_bases(options, cluster_id));
   }
-  ProgressReporter progress("backup", "records");
   std::vector<Manifest> manifests;
+  std::vector<std::pair<Partition, const BackupPart*>> unfinished_parts;
   for (size_t index = 0; index < std::max<size_t>(bases.size(), 1); ++index) {
     const BackupPart* base = bases.empty() ? nullptr : &bases[index];
     const Partition partition = base == nullptr ? options.partition : base->manifest.partition;
-    if (options.resumes && has_finished_backup(get_part_directory(options.directory, partition))) {
-      continue;
+    const fs::path path = get_part_directory(options.directory, partition);
+    if (options.resumes && has_finished_backup(path)) {
+      ASSIGN_OR_RETURN(manifests.emplace_back(), read_manifest(path));
+      RETURN_IF_ERROR(check_resumed_part(path, manifests.back(), cluster_id, base));
+    } else {
+      unfinished_parts.emplace_back(partition, base);
     }
+  }
+  if (unfinished_parts.empty()) {
+    return absl::AlreadyExistsError(fmt::format(
+        "{} has no interrupted backup: it is already complete", options.directory.string()));
+  }
+  ProgressReporter progress("backup", "records");
+  for (const auto& [partition, base] : unfinished_parts) {
     ASSIGN_OR_RETURN(const auto directory,
                      BackupDirectory::open(options.directory, partition, options.resumes));
     ASSIGN_OR_RETURN(manifests.emplace_back(),
                      PartWriter(pool, *directory, progress).write_part(partition, base));
   }
-  if (!manifests.empty()) return manifests;
-  return absl::AlreadyExistsError(fmt::format(
-      "{} has no interrupted backup: it is already complete", options.directory.string()));
+  return manifests;
 }
 
 }  // namespace hivegraph::bulk

@@ -46,13 +46,16 @@ absl::StatusOr<BlockFileWriter> BlockFileWriter::create(const std::filesystem::p
 absl::Status BlockFileWriter::write_block(std::string_view records, uint64_t record_count) {
   HIVEGRAPH_CHECK(records.size() <= max_block_size_bytes, "block has {} bytes", records.size());
   record_count_ += record_count;
+  content_size_bytes_ += records.size();
   RETURN_IF_ERROR(file_->write(view_bytes(static_cast<uint32_t>(records.size()))));
   return file_->write(records);
 }
 
 absl::StatusOr<BackupFile> BlockFileWriter::finish() {
   RETURN_IF_ERROR(file_->commit());
-  return describe_backup_file(path_, record_count_);
+  ASSIGN_OR_RETURN(BackupFile file, describe_backup_file(path_, record_count_));
+  file.content_size_bytes = content_size_bytes_;
+  return file;
 }
 
 absl::Status BlockFileSet::write_block(size_t worker_index, std::string_view records,

@@ -32,6 +32,7 @@ class BlockFileWriter {
   std::filesystem::path path_;
   std::unique_ptr<OutputFile> file_;
   uint64_t record_count_ = 0;
+  uint64_t content_size_bytes_ = 0;
 };
 
 // One file for each worker of a pool that writes a block. Different workers may call it

@@ -11,7 +11,8 @@
 
 namespace hivegraph::bulk {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BackupFile, name, record_count, size_bytes, checksum)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(BackupFile, name, record_count, size_bytes,
+                                                checksum, content_size_bytes)
 
 void to_json(nlohmann::json& document, const EdgeTypeBackup& edge_type) {
   document = {{"name", edge_type.name}, {"files", edge_type.files}};

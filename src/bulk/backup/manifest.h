@@ -22,7 +22,8 @@ struct BackupFile {
   std::string name;
   uint64_t record_count = 0;
   uint64_t size_bytes = 0;
-  std::string checksum;  // XXH3 of the stored bytes, in hexadecimal.
+  std::string checksum;             // XXH3 of the stored bytes, in hexadecimal.
+  uint64_t content_size_bytes = 0;  // Of the uncompressed records. Zero in format version 1.
 };
 
 struct EdgeTypeBackup {

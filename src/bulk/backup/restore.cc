@@ -20,6 +20,7 @@ constexpr size_t max_key_batch_count = 10'000;
 constexpr size_t max_key_batch_bytes = 4 * mebibyte;
 // A bulk load keeps all of its rows before it sends any. Properties add their size.
 constexpr uint64_t bulk_bytes_per_edge = 64;
+// For format version 1, which stores only compressed sizes.
 constexpr uint64_t max_expected_compression_ratio = 3;
 
 void create_edge_type(client::Client& client, const EdgeTypeBackup& edge_type) {
@@ -77,6 +78,19 @@ std::optional<RunStatus> find_run(client::Client& client, const std::string& edg
 } catch (const client::Error& error) {
   if (error.get_code() != client::ErrorCode::InvalidRequest) throw;
   return std::nullopt;
+}
+
+// An abort removes the rows of the processes that had finished, and a later one starts a new run.
+absl::Status check_runs_are_complete(client::Client& client, const BulkPlan& plan) {
+  for (const std::string& edge_type : plan.edge_types) {
+    const std::optional<RunStatus> run = find_run(client, edge_type, plan);
+    if (run && run->state == RunState::Complete) continue;
+    return absl::AbortedError(
+        fmt::format("the restore is unfinished, because the bulk load of edge type '{}' was "
+                    "aborted; repeat each partition that ran before the abort, with --resume",
+                    edge_type));
+  }
+  return absl::OkStatus();
 }
 
 // A bulk load writes no change records. A release without the change stream has no bulk loads.
@@ -147,7 +161,10 @@ class Restorer {
                                              selection_.directories.front().string(),
                                              expected_count, read_count_));
     }
-    summary_.awaits_other_partitions = !record_restore_end(client, process);
+    ASSIGN_OR_RETURN(const bool is_complete, record_restore_end(client, process, [&] {
+                       return check_runs_are_complete(client, plan);
+                     }));
+    summary_.awaits_other_partitions = !is_complete;
     return summary_;
   }
 
@@ -159,6 +176,7 @@ class Restorer {
   }
 
   absl::Status read_changes(bool keeps_edges) {
+    summary_.until_ms = std::ranges::min(chains_, {}, &BackupChain::until_ms).until_ms;
     absl::flat_hash_set<std::string> created_types;
     for (const BackupChain& chain : chains_) {
       const auto add_change = [&](const Change& change) {
@@ -171,7 +189,10 @@ class Restorer {
           if (is_edge && keeps_edges) overlay_.add_change(change);
           if (is_edge) used_types_.emplace(change.name);
           if (change.operation == ChangeOperation::CreateType) created_types.emplace(change.name);
-        } else if (change.operation == ChangeOperation::Purge) {
+        }
+        // The first part records it, but its removals are in all parts, which can end earlier.
+        if (change.operation == ChangeOperation::Purge &&
+            change.commit_time_ms > summary_.until_ms) {
           summary_.later_purges.push_back(
               {change.edge.source, change.commit_time_ms, std::string(change.value)});
         }
@@ -184,7 +205,6 @@ class Restorer {
         RETURN_IF_ERROR(read_change_files(directory, manifest.changes->other_files, add_change));
       }
     }
-    summary_.until_ms = std::ranges::min(chains_, {}, &BackupChain::until_ms).until_ms;
     select_types(created_types);
     return absl::OkStatus();
   }
@@ -240,7 +260,9 @@ class Restorer {
     for (const BackupChain& chain : chains_) {
       for (const BackupPart& backup : chain.backups) {
         for (const BackupFile& file : backup.manifest.list_files()) {
-          size_bytes += max_expected_compression_ratio * file.size_bytes;
+          size_bytes += file.content_size_bytes > 0
+                            ? file.content_size_bytes
+                            : max_expected_compression_ratio * file.size_bytes;
         }
       }
     }
@@ -248,7 +270,7 @@ class Restorer {
     const size_t part_count = chains_.front().get_full_manifest().partition.count;
     const uint64_t own_bytes =
         size_bytes / chains_.size() * part_count / selection_.partition.count;
-    return own_bytes <= read_spill_capacity_bytes() + (resources.memory_bytes / 2);
+    return own_bytes <= read_spill_capacity_bytes() + (resources.get_buffer_size_bytes() / 2);
   }
 
   // Each type continues in the way in which it has started.

@@ -91,9 +91,15 @@ absl::StatusOr<Record> claim_empty_cluster(ClientPool& pool, const Record& previ
   replace_record(client, previous_record, claim);
   if (read_record(client) != claim) return std::nullopt;
   absl::Status status = check_cluster_is_empty(pool);
-  if (read_record(client) != claim) return std::nullopt;
-  if (status.ok()) return claim;
-  delete_record(client);
+  const Record record = read_record(client);
+  if (record == claim) {
+    if (status.ok()) return claim;
+    delete_record(client);
+    return status;
+  }
+  // Only a restore that has started explains data. If the check outlasts claim_timeout, processes
+  // that ignored its result would take the claim from each other forever.
+  if (status.ok() || has_started(record)) return std::nullopt;
   return status;
 }
 
@@ -205,7 +211,8 @@ absl::StatusOr<BulkPlan> record_restore_start(ClientPool& pool, const RestorePro
   return BulkPlan{get_run_name(record.value_or("")), process.bulk_types};
 }
 
-bool record_restore_end(client::Client& client, const RestoreProcess& process) {
+absl::StatusOr<bool> record_restore_end(client::Client& client, const RestoreProcess& process,
+                                        absl::FunctionRef<absl::Status()> check_job) {
   while (process.partition.count > 1) {
     const Record record = read_record(client);
     std::optional<Json> job = record ? parse_job(*record, process) : std::nullopt;
@@ -220,6 +227,7 @@ bool record_restore_end(client::Client& client, const RestoreProcess& process) {
     if (finished_count < process.partition.count) return false;
     break;
   }
+  RETURN_IF_ERROR(check_job());
   delete_record(client);
   return true;
 }

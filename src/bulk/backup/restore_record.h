@@ -1,6 +1,8 @@
 // The key by which a restore excludes others from its cluster, and by which it resumes.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <string>
 #include <string_view>
@@ -41,7 +43,9 @@ absl::StatusOr<BulkPlan> record_restore_start(ClientPool& pool, const RestorePro
 // Returns FailedPrecondition if the type has an edge.
 absl::Status check_type_is_empty(ClientPool& pool, const ScanRequest& request);
 
-// Returns whether all processes have finished, which deletes the record.
-bool record_restore_end(client::Client& client, const RestoreProcess& process);
+// Returns whether all processes have finished. It then calls `check_job`, and deletes the record
+// unless that fails.
+absl::StatusOr<bool> record_restore_end(client::Client& client, const RestoreProcess& process,
+                                        absl::FunctionRef<absl::Status()> check_job);
 
 }  // namespace hivegraph::bulk

@@ -41,15 +41,6 @@ size_t get_sort_size_bytes(const BulkResources& resources) {
                             64 * mebibyte);
 }
 
-// Returns the memory that remains for sorted and unsorted edges.
-uint64_t get_buffer_size_bytes(const BulkResources& resources) {
-  const uint64_t thread_bytes =
-      RowEncoder::bucket_memory_bytes + (3 * get_sort_size_bytes(resources));
-  const uint64_t used_bytes = reserved_memory_bytes + (resources.get_thread_count() * thread_bytes);
-  // The rest is for the allocator's fragmentation.
-  return (resources.memory_bytes - std::min(resources.memory_bytes, used_bytes)) / 8 * 7;
-}
-
 // Depends on the order of the records, because that decides among duplicates.
 uint64_t update_fingerprint(uint64_t fingerprint, const EdgeRecord& record) {
   const auto& [edge, properties] = record;
@@ -61,7 +52,7 @@ uint64_t update_fingerprint(uint64_t fingerprint, const EdgeRecord& record) {
 class BulkLoader {
  public:
   BulkLoader(ClientPool& pool, const BulkOptions& options)
-      : pool_(pool), options_(options), file_(get_buffer_size_bytes(options.resources)) {}
+      : pool_(pool), options_(options), file_(options.resources.get_buffer_size_bytes()) {}
 
   absl::StatusOr<BulkSummary> load_types(const std::vector<std::string>& edge_types,
                                          RecordProducer read_records) try {
@@ -243,6 +234,13 @@ class BulkLoader {
 size_t BulkResources::get_thread_count() const {
   return std::clamp<size_t>(std::min<size_t>(memory_bytes / memory_bytes_per_thread, cpu_count), 1,
                             max_thread_count);
+}
+
+uint64_t BulkResources::get_buffer_size_bytes() const {
+  const uint64_t thread_bytes = RowEncoder::bucket_memory_bytes + (3 * get_sort_size_bytes(*this));
+  const uint64_t used_bytes = reserved_memory_bytes + (get_thread_count() * thread_bytes);
+  // The rest is for the allocator's fragmentation.
+  return (memory_bytes - std::min(memory_bytes, used_bytes)) / 8 * 7;
 }
 
 absl::StatusOr<BulkSummary> load_in_bulk(ClientPool& pool,

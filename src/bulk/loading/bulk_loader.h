@@ -30,6 +30,8 @@ struct BulkResources {
 
   // Returns how many threads may parse or sort within `memory_bytes`.
   size_t get_thread_count() const;
+  // Returns the memory that remains for sorted and unsorted edges.
+  uint64_t get_buffer_size_bytes() const;
 };
 
 struct BulkOptions {
