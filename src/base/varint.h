@@ -23,24 +23,37 @@ void append_varints(ByteBuffer& output, auto... values) {
   output.resize(end - output.data());
 }
 
-inline uint64_t read_varint(ByteReader& input) {
-  const std::string_view bytes = input.get_remaining().substr(0, max_varint_size_bytes);
-  uint64_t value = 0;
-  for (size_t index = 0; index < bytes.size(); ++index) {
-    const auto byte = static_cast<uint8_t>(bytes[index]);
-    value |= static_cast<uint64_t>(byte & 0x7f) << (7 * index);
-    if (byte < 0x80) {
-      input.read_bytes(index + 1);
-      return value;
-    }
+// Advances `position`. Returns false if the value does not end before `end`, or is too long.
+[[gnu::always_inline]] inline bool load_varint(const char*& position, const char* end,
+                                               uint64_t& value) {
+  value = 0;
+  for (size_t shift = 0; position != end && shift < 7 * max_varint_size_bytes; shift += 7) {
+    const auto byte = static_cast<uint8_t>(*position++);
+    value |= static_cast<uint64_t>(byte & 0x7f) << shift;
+    if (byte < 0x80) return true;
   }
-  input.set_failed();
-  return 0;
+  return false;
 }
 
+// A value that cannot be read is zero, as are those after it. The position stays in a register,
+// whereas `input` would be loaded again after each store to a value.
 template <typename... T>
 void read_varints(ByteReader& input, T&... values) {
-  ((values = static_cast<T>(read_varint(input))), ...);
+  const std::string_view bytes = input.get_remaining();
+  const char* position = bytes.data();
+  bool is_valid = true;
+  uint64_t value = 0;
+  ((is_valid = is_valid && load_varint(position, bytes.data() + bytes.size(), value),
+    values = static_cast<T>(is_valid ? value : 0)),
+   ...);
+  if (!is_valid) return input.set_failed();
+  input.read_bytes(position - bytes.data());
+}
+
+inline uint64_t read_varint(ByteReader& input) {
+  uint64_t value = 0;
+  read_varints(input, value);
+  return value;
 }
 
 }  // namespace hivegraph

@@ -30,13 +30,13 @@ void read_compact_entries(ByteReader& input, raft::Position base,
                           std::vector<raft::Entry>& entries) {
   entries.clear();
   for (uint64_t count = read_varint(input); count > 0 && input.ok(); --count) {
-    base.term ^= read_varint(input);
-    base.index += read_varint(input);
-    raft::Entry& entry = entries.emplace_back(base);
-    read_varints(input, entry.kind);
-    if (const uint64_t biased_size = read_varint(input); biased_size > 0) {
-      entry.payload.emplace(input.read_bytes(biased_size - 1));
-    }
+    raft::Position difference;
+    raft::EntryKind kind{};
+    uint64_t biased_size = 0;
+    read_varints(input, difference.term, difference.index, kind, biased_size);
+    base = {base.term ^ difference.term, base.index + difference.index};
+    raft::Entry& entry = entries.emplace_back(base, kind);
+    if (biased_size > 0) entry.payload.emplace(input.read_bytes(biased_size - 1));
   }
 }
 
