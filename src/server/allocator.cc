@@ -30,12 +30,20 @@ constexpr Duration idle_release_interval = 2s;
 constexpr size_t memory_per_huge_heap_byte = 4;
 constexpr size_t min_huge_heap_bytes = 24 * mebibyte;
 constexpr size_t max_huge_heap_bytes = 256 * mebibyte;
-// A smaller node needs all of its memory to be returnable.
-constexpr size_t min_huge_heap_node_mib = 384;
+
+// Such a node has no room for unused pages.
+bool is_small_node(size_t memory_mib) { return memory_mib < 384; }
 
 // A bulk load frees on the order of 100 MiB a second. A small node has no room for that while a
 // background thread is delayed, so its threads purge their own pages.
 bool defers_purges(size_t memory_mib) { return memory_mib >= 2048; }
+
+// Rewrites and checkpoints free their buffers and need them again within seconds. Returning those
+// costs page faults, and interrupts every reactor. The MemoryController purges sooner if it must.
+ssize_t compute_decay_ms(size_t memory_mib) {
+  if (defers_purges(memory_mib)) return unlimited_decay_ms;
+  return static_cast<ssize_t>(is_small_node(memory_mib) ? memory_mib / 2 : memory_mib * 8);
+}
 
 Duration get_process_cpu_time() { return std::clock() * (Duration(1s) / CLOCKS_PER_SEC); }
 
@@ -152,8 +160,7 @@ void release_free_pages() {
 
 void configure_allocator(size_t memory_mib) {
   if (!can_release_pages()) return;
-  const ssize_t decay_ms =
-      defers_purges(memory_mib) ? unlimited_decay_ms : static_cast<ssize_t>(memory_mib / 2);
+  const ssize_t decay_ms = compute_decay_ms(memory_mib);
   set_allocator_option("arenas.dirty_decay_ms", decay_ms);
   set_allocator_option("arena.0.dirty_decay_ms", decay_ms);
 }
@@ -162,8 +169,7 @@ void assign_reactor_arenas(Runtime& runtime, size_t memory_mib) {
   const size_t region_bytes =
       std::min(memory_mib * mebibyte / runtime.get_reactor_count() / memory_per_huge_heap_byte,
                max_huge_heap_bytes);
-  if (!can_release_pages() || region_bytes < min_huge_heap_bytes ||
-      memory_mib < min_huge_heap_node_mib)
+  if (!can_release_pages() || region_bytes < min_huge_heap_bytes || is_small_node(memory_mib))
     return;
   // A later runtime has the same reactors.
   static auto& arenas = *new std::vector<ReactorArena*>();
