@@ -15,6 +15,8 @@ constexpr size_t spare_open_slice_count = 3;
 // A delta costs like this many bytes of small ones, and an eighth of its own bytes.
 constexpr uint64_t small_row_bytes = 64;
 constexpr uint64_t max_row_weight = 8;
+// With 1, rewrites alone would write 450 bytes for each edge write. See journal/cpu-costs.md.
+constexpr double min_row_weight = 1.5;
 // The excess ratio at which writes stop. A slice at twice its limit can double during its rewrite.
 constexpr double stall_excess_ratio = 4;
 
@@ -23,7 +25,7 @@ constexpr double stall_excess_ratio = 4;
 double get_row_weight(const SliceImage& image) {
   const uint64_t cost_bytes =
       (image.base_row_count * small_row_bytes) + (image.base_row_bytes / max_row_weight);
-  return std::max(compute_ratio(image.base_row_bytes, cost_bytes), 1.0);
+  return std::max(compute_ratio(image.base_row_bytes, cost_bytes), min_row_weight);
 }
 
 uint64_t StoreLimits::get_weighted_base_bytes(const SliceImage& image) const {

@@ -16,7 +16,7 @@ inline double compute_ratio(uint64_t numerator, uint64_t denominator) {
 }
 
 // Deltas cost reads and the index by their count, but rewrites by their bytes. So a slice of large
-// rows may have more deltas for each byte of its base, by this factor from 1 to 8.
+// rows may have more deltas for each byte of its base, by this factor from 1.5 to 8.
 double get_row_weight(const SliceImage& image);
 
 // The bounds that follow from the options and the current memory limit.
