@@ -36,7 +36,7 @@ improve.
 ## Each change by itself
 
 Four nodes of one core with 16M edges in 154 MiB each, at 100,000 operations/s, which is about 28% of saturation. One run each, on a
-machine with a load average of 10 to 100. No checked answer was wrong; `verify` was not run.
+machine with a load average of 10 to 100. No checked answer was wrong. `verify` ran once, after `slow-reads` with all the rules, and was clean.
 
 | `steal`, second of the fault | 4 | 6 | 8 | 10 | 12 | 16 | 20 | 24 | 28 | Failed |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
@@ -45,9 +45,13 @@ machine with a load average of 10 to 100. No checked answer was wrong; `verify` 
 | A stricter sign and the second rule: refused | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
 | Successes' p99, ms | 104 | 573 | 770 | 918 | 811 | 307 | 199 | 164 | 211 | |
 
-The pauses have the same seeds. The stricter sign was then a second of growth and a backlog that took a second to answer. With all the rules,
-nothing was refused either, but one node was evacuated, a few connections then waited for up to 3.9 s, and 487 commands (0.014%) got `UNAVAILABLE`. Why
-those connections got so little of the scarce request memory was not examined.
+The pauses have the same seeds. The stricter sign was then a second of growth and a backlog that took a second to answer.
+
+Five later runs with all the rules failed 0, 0.014, 4.8, 4.9 and 5.5%, and three without the urgent verdict 0, 0.8 and 11%. Earlier runs had
+grown the data, so an operation needed 0.21 to 0.26 loads instead of 0.13, and the machine's load average was 55 to 85. The refusals all came with replies
+that were about 2 s late or more, so the node that lost half of its time was really overloaded. These runs show neither a gain nor a cost of the urgent verdict.
+Up to 487 commands of a run also timed out, and in two runs some connections were closed. In one, a few connections waited for 3.9 s while the others
+flowed; why they got so little of the scarce request memory was not examined.
 
 | `slow-reads` (500 reads/s, an eighth of the demand), second | 0 | 1 | 2 | 3 | 4 | 5 | 6 | 7 | Failed |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
@@ -56,6 +60,7 @@ those connections got so little of the scarce request memory was not examined.
 | With refusable writes | 1,131 | 836 | 283 | 283 | 279 | 254 | 131 | 9 | 97,683 |
 | With a fixed 1.5 s and the urgent verdict | 3,015 | 3,047 | 2,097 | 1,114 | 162 | 14 | 11 | 14 | 0 |
 | With the scaled limit (chosen) | 836 | 283 | 266 | 10 | 10 | 11 | 13 | 17 | 55,376 |
+| The same again | 844 | 311 | 18 | 15 | 13 | 12 | 17 | 11 | 34,481 |
 
 | `slow-cpu` | Named after | No leader after | Failed | p99 afterwards, ms |
 |---|--:|--:|--:|--:|
@@ -63,15 +68,31 @@ those connections got so little of the scarce request memory was not examined.
 | With a fixed 1.5 s and the urgent verdict | 4 s | 5 s | 31,473 | 45 to 85 |
 | With the scaled limit | 2 s | | 30,765 | 40 to 72 |
 
-Goodput in thousands a second, with the fixed 1.5 s, on three nodes of one core with 8M edges in 128 MiB each, for 4 or 5 s a step:
+Three runs of `absent-node` with all the rules had no refusal.
+
+Goodput in thousands a second, with the fixed 1.5 s unless noted, on three nodes of one core with 8M edges in 128 MiB each, for 4 or 5 s a step:
 
 | Offered, times the saturation rate | 0.75 | 1 | 1.25 | 1.5 | 2 | 3 | p99 from 3 s after three times the capacity |
 |---|--:|--:|--:|--:|--:|--:|--:|
 | 64 pipelined connections | 151 | 202 | 200 | 189 | 193 | 197 | 9.7 ms |
+| The same with the scaled limit, at 1.6% steal | 167 | 215 | 203 | 222 | 223 | 219 | 32 ms |
 | 3,000 unpipelined connections | 75 | 99 | 103 | 108 | 117 | 108 | 9.6 ms |
 
 The nodes refused nothing of the unpipelined connections, whose queue is in the client, and was up to 10 s long. The driver has no retries; an immediate retry adds to the
 offered load as these steps do.
+
+Others' worst p99 beside a noisy client, in ms, on the four nodes. The window's control did not change, and the machine's noise is as large as the differences.
+
+| | Alone | Scan | With properties | Adds | Purge | Backup |
+|---|--:|--:|--:|--:|--:|--:|
+| 8b0d120 | 14 | 19 | 13 | 101 | 29 | 307 |
+| With all the rules, and paced checkpoints | 14 | 19 | 13 | 19 | 29 | 58 |
+
+`hot-hub` at 100,832 operations/s, with pages and adds on the same connections, had a p99 of 7 to 14 ms in each second from the third on. It ran once, for 8 s, on a
+hub of at most 600,000 followers and without a split.
+
+On the 24 machines with 2B edges, 0 to 0.7% of the peak now failed, mostly for the own clients of a machine that had lost 5 of its 8 cores, and 9% while
+four machines had.
 
 ## What failed
 
@@ -87,8 +108,10 @@ offered load as these steps do.
 
 ## Not measured
 
+- No event ran on six nodes of two cores of a quiet machine: the load of the graph failed in both attempts.
+- Scans of cold lists were no part of an overload.
 - Windows double while the usual age is over 25 ms and the reactor is under 90% busy. A build with doubled windows had a p50 of 176 ms without a
-  zone, in one run on the 24 machines, against 195 to 248 ms for three others. The rule itself has not run there.
+  zone, in one run on the 24 machines, against 195 to 248 ms for three others. The rule was not measured by itself.
 - A reactor without light clients takes the typical cost from its peers' delay reports. Only unit tests show its effect: on the busy machine
   above, one pair of runs showed no difference.
 
