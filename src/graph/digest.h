@@ -108,7 +108,7 @@ struct DigestPage {
   // The other lists, in key order. The first and the last can continue in the adjacent pages.
   std::vector<ListPart> unconfirmed_parts;
   std::vector<EdgeCopy> copies;
-  std::vector<EdgeType> closed_types;  // Their rows were skipped, because of a bulk load.
+  std::vector<EdgeType> closed_types;  // By a bulk load. Their rows were skipped.
 };
 
 }  // namespace hivegraph::graph

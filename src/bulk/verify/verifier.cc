@@ -98,6 +98,9 @@ class EdgeVerifier {
     return absl::OkStatus();
   }
 
+  // Whether the digests have skipped rows because of a bulk load.
+  bool has_skipped_types() const { return !closed_types_.empty(); }
+
  private:
   using ListKind = std::pair<graph::EdgeType, graph::Direction>;
   using VerticesByListKind = std::map<ListKind, std::vector<uint64_t>>;
@@ -295,10 +298,17 @@ absl::StatusOr<VerifySummary> verify_cluster(ClientPool& pool,
   std::optional<EdgeRepairer> repairer;
   if (repair) repairer.emplace(*repair, client.get_options().cluster_id);
   const TypeNames types = read_type_names(client);
-  RETURN_IF_ERROR(EdgeVerifier(pool, types, partition, repairer ? &*repairer : nullptr, summary)
-                      .verify_edges());
+  EdgeVerifier verifier(pool, types, partition, repairer ? &*repairer : nullptr, summary);
+  RETURN_IF_ERROR(verifier.verify_edges());
   if (repairer) summary.repair = repairer->get_summary();
   if (losses && losses->needs_repair) {
+    if (verifier.has_skipped_types()) {
+      add_finding(
+          "the repair has not ended, because a bulk load can have lost rows; cancel it with "
+          "`hivegraph import --bulk --abort --type TYPE`, and repair again",
+          summary);
+      return summary;
+    }
     ASSIGN_OR_RETURN(const uint64_t list_count, count_lists_of_other_types(pool, types.size()));
     if (list_count > 0) {
       add_finding(fmt::format("{} lists were not repaired, because EDGE.TYPES lacked their type; "

@@ -177,6 +177,7 @@ Task<absl::StatusOr<StepReply>> BulkClient::sum_steps(FormatStep format_step) co
         sum.has_edges |= reply.has_edges;
         sum.needs_repair |= reply.needs_repair;
         sum.has_ended_run |= reply.has_ended_run;
+        sum.has_passed_check |= reply.has_passed_check;
         sum.is_unsettled |= reply.is_unsettled;
         sum.records_changes |= reply.records_changes;
         sum.edge_count += reply.edge_count;

@@ -22,11 +22,6 @@ constexpr Duration max_pacing_delay = 1s;
 // Placement starts to move a sub-partition within this time of its split or its last move.
 constexpr Duration settlement_duration = 3500ms;
 
-absl::Status check_open(const BulkState& state, EdgeType type) {
-  if (!state.is_closed(type)) return absl::OkStatus();
-  return absl::UnavailableError("a bulk load of the edge type is in progress");
-}
-
 void write_group(ShardState& state, const RowsCommand& command, const RowGroup& group,
                  storage::MutationBatch& batch) {
   const KeyRange& range = state.shard.get_descriptor().range;
@@ -93,6 +88,7 @@ void apply_bulk_command(ShardState& state, std::string_view command, const kv::R
       StepReply shard = describe_shard(state, type);
       shard.has_ended_run =
           state.bulk.get_fence(type) >= BulkFence{.token = fence.token, .phase = FencePhase::Open};
+      shard.has_passed_check = state.bulk.has_passed_check(type, fence.token);
       shard.is_unsettled = leader != nullptr && leader->may_split_list(type);
       reply = encode(shard);
       break;
@@ -116,21 +112,27 @@ bool has_loaded_rows(std::string_view command) {
 
 absl::Status admit_read(const BulkState& state, const kv::Request& request) {
   const auto kind = load_value<ReadKind>(request.payload.data());
+  // The two scans check the fences themselves, because those can change between their steps.
   if (kind == ReadKind::Probe || kind == ReadKind::RevokeSeal || kind == ReadKind::Losses ||
-      kind == ReadKind::Digest) {
+      kind == ReadKind::Digest || kind == ReadKind::Vertices) {
     return absl::OkStatus();
   }
-  if (kind != ReadKind::Vertices)
-    return check_open(state, Section::from_key(request.key).get_type());
-  // An enumeration of all types omits the closed ones.
-  const auto scan = load_value<VertexScanRequest>(request.payload.data());
-  return scan.includes_all_types != 0 ? absl::OkStatus() : check_open(state, scan.type);
+  return state.check_open(Section::from_key(request.key).get_type());
 }
 
 // The later steps of a write pass. It began before its type closed, or after the run's last row.
 absl::Status admit_write(const BulkState& state, const kv::Request& request) {
   if (load_value<WriteStep>(request.payload.data()) != WriteStep::Begin) return absl::OkStatus();
-  return check_open(state, WriteCommand(request.payload).get_header().type);
+  const WriteCommand write(request.payload);
+  // The refused read of a guard would mark its shard as stalled, and so delay other types' writes.
+  if (write.get_header().has_conditions != 0) {
+    for (const Guard& guard : parse_conditions(write.get_conditions()).guards) {
+      if (state.is_closed(guard.edge.type)) {
+        return absl::UnavailableError("a bulk load of the edge type of a guard is in progress");
+      }
+    }
+  }
+  return state.check_open(write.get_header().type);
 }
 
 // The pass indexes every list that it finds divided or long. But it can have passed a short one.

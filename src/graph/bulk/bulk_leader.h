@@ -65,8 +65,8 @@ bool has_loaded_rows(std::string_view command);
 absl::Status admit_read(const BulkState& state, const kv::Request& request);
 absl::Status admit_write(const BulkState& state, const kv::Request& request);
 
-// Like kv::StateMachine::prepare_split(), for a list of a type whose fence has `phase`, which must
-// be one in which the rows belong to a run.
+// Like kv::StateMachine::prepare_split(), for a list of a type whose fence has `phase` and whose
+// rows belong to a run.
 std::optional<std::string> prepare_loaded_list_split(const ShardState& state,
                                                      storage::RowReader& rows, const ListId& list,
                                                      FencePhase phase);

@@ -177,19 +177,14 @@ TEST_F(BulkLoadTest, ClosesOnlyItsTypeUntilTheLastPartitionHasFinished) {
   expect_edge_time(edge, std::nullopt);
 }
 
-TEST_F(BulkLoadTest, EnumerationOfAllTypesOmitsTheClosedOne) {
-  ASSERT_TRUE(add_edge({other_type, VertexId{5}, VertexId{6}}, 5).ok());
+TEST_F(BulkLoadTest, RefusesOnlyTheEnumerationsThatIncludeItsType) {
   start_loading();
-  ASSERT_TRUE(load_edges({{1, 2, 30}}).ok());
-  std::vector<EdgeType> types;
-  VertexPageRequest request{.includes_all_types = true};
-  do {
-    const VertexPage page = call_service<VertexPage>(&GraphService::list_vertices, request).value();
-    types.insert(types.end(), page.types.begin(), page.types.end());
-    request.cursor = page.next_cursor;
-    request.type = page.next_type;
-  } while (request.cursor != 0);
-  EXPECT_THAT(types, ElementsAreArray({other_type}));
+  const auto enumerate_lists = [&](const VertexPageRequest& request) {
+    return call_service<VertexPage>(&GraphService::list_vertices, request).status();
+  };
+  EXPECT_TRUE(absl::IsUnavailable(enumerate_lists({.includes_all_types = true})));
+  EXPECT_TRUE(absl::IsUnavailable(enumerate_lists({.type = test_type})));
+  EXPECT_TRUE(enumerate_lists({.type = other_type}).ok());
 }
 
 TEST_F(BulkLoadTest, KeepsTheOldestDuplicateWithItsProperties) {
@@ -330,6 +325,28 @@ TEST_F(BulkLoadTest, RunWhoseRecordIsLostAborts) {
   EXPECT_THAT(wait_for_state(RunState::Aborted).abort_reason, HasSubstr("lost its record"));
   EXPECT_EQ(count_rows(), 0);
   EXPECT_TRUE(add_edge(make_edge(1, 2), 3).value());
+}
+
+TEST_F(BulkLoadTest, PlanRequestsSplitsAfterAComputationOfOverHalfItsTimeout) {
+  struct SlowExecutor final : Executor {
+    explicit SlowExecutor(Reactor& job_reactor) : reactor(job_reactor) {}
+    void submit(Callback<> job) override { submit_with_pause(1500ms, std::move(job)); }
+    void submit_with_pause(Duration pause, Callback<> job) override {
+      run_after(reactor, pause, std::move(job));
+    }
+    Reactor& reactor;
+  } executor(runtime.get_reactor(0));
+  start_loading();
+  EdgeSample sample{.type = test_type, .weight = 1000};
+  for (uint64_t vertex = 0; vertex < 100; ++vertex) {
+    sample.edges.push_back({VertexId{vertex}, VertexId{vertex + 100}, 5});
+  }
+  const size_t old_shard_count = list_shards().size();
+  ASSERT_TRUE(run_task(draw_bulk_service().split_shards({sample}, /*split_size_bytes=*/kibibyte,
+                                                        executor, executor.reactor.get_time() + 5s))
+                  .ok());
+  apply_requested_splits();
+  EXPECT_GT(list_shards().size(), old_shard_count);
 }
 
 TEST_F(BulkLoadTest, PagesFindRowsInSubPartitionsThatWereSealed) {

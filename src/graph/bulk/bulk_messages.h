@@ -77,7 +77,8 @@ struct StepReply {
   bool has_edges = false;
   bool needs_repair = false;
   bool records_changes = false;
-  bool has_ended_run = false;  // For SetFence: the shard has opened after the run of the fence.
+  bool has_ended_run = false;     // For SetFence: the shard has opened after the run of the fence.
+  bool has_passed_check = false;  // For SetFence: the shard knows that the run found no edge.
   // For Describe, placement can be about to move this sub-partition. For SetFence, a list of the
   // type can be about to split.
   bool is_unsettled = false;

@@ -49,12 +49,11 @@ absl::Status finish_partition(BulkRun& run, const RunUpdate& update, uint64_t no
   return absl::OkStatus();
 }
 
-// No row of the run exists before Preparing, and the type's earlier edges must stay.
 void abort_run(BulkRun& run, const std::string& reason, uint64_t now) {
   if (!run.is_active() || run.state > RunState::Sealing) return;
   run.abort_reason = reason;
   run.edge_count = run.duplicate_count = 0;
-  enter_state(run, run.state == RunState::Checking ? RunState::Releasing : RunState::Purging, now);
+  enter_state(run, RunState::Purging, now);
 }
 
 void advance_run(BulkRun& run, const RunUpdate& update, uint64_t now) {
@@ -116,7 +115,7 @@ absl::Status apply_run_update(BulkRun& run, const RunUpdate& update, uint64_t no
       if (update.token <= run.token) break;
       run = {
           .token = update.token, .step = update.step, .abort_reason = "a recovery lost its record"};
-      enter_state(run, update.next_state, now);
+      enter_state(run, RunState::Purging, now);
       break;
   }
   return absl::OkStatus();

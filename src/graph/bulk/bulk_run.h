@@ -92,7 +92,7 @@ enum class RunAction : uint8_t {
   FinishPartition,
   Abort,
   Advance,
-  // Records a run that a recovery has removed from the record, in `next_state`.
+  // Records a run that a recovery has removed from the record, and aborts it.
   Adopt,
 };
 

@@ -36,14 +36,13 @@ BulkService::RunResult BulkService::fetch_run(EdgeType type, MonotonicTime deadl
                                                 std::optional(type));
 }
 
-Task<absl::Status> BulkService::check_no_run(MonotonicTime deadline) {
+Task<absl::Status> BulkService::check_no_run(std::string_view conflict, MonotonicTime deadline) {
   const BulkClient client(context_, deadline);
   CO_ASSIGN_OR_RETURN(const BulkRun run, co_await client.call_shard<BulkRun>(
                                              get_run_record_key(), BulkMessageKind::ReadRun,
                                              std::optional<EdgeType>()));
   if (!run.is_active()) co_return absl::OkStatus();
-  co_return absl::FailedPreconditionError(fmt::format(
-      "the bulk load '{}' writes no change records; complete or abort it first", run.name));
+  co_return absl::FailedPreconditionError(fmt::format("the bulk load '{}' {}", run.name, conflict));
 }
 
 // The run closes the type before the search that counts. This one keeps a mistaken command from
@@ -88,7 +87,6 @@ Task<absl::StatusOr<uint64_t>> BulkService::split_shards(std::vector<EdgeSample>
                                                          Executor& executor,
                                                          MonotonicTime deadline) {
   Reactor& reactor = context_.reactor;
-  const MonotonicTime end_time = get_midpoint(reactor, deadline);
   for (const EdgeSample& sample : samples) {
     CO_ASSIGN_OR_RETURN(const BulkRun run, co_await fetch_run(sample.type, deadline));
     if (run.state != RunState::Loading) {
@@ -99,6 +97,7 @@ Task<absl::StatusOr<uint64_t>> BulkService::split_shards(std::vector<EdgeSample>
       executor, reactor, [&] { return SplitPlanner(context_.options, split_size_bytes, samples); });
   const BulkClient client(context_, deadline);
   std::optional<size_t> multiple;
+  std::optional<MonotonicTime> end_time;
   while (true) {
     CO_ASSIGN_OR_RETURN(const BulkClient::Layout layout, co_await client.fetch_layout());
     const size_t reactor_count = context_.router.get_router_count();
@@ -111,7 +110,9 @@ Task<absl::StatusOr<uint64_t>> BulkService::split_shards(std::vector<EdgeSample>
     // An empty sub-partition moves at almost no cost.
     const size_t due_count = keys.size() + layout.unsettled_shard_count;
     if (due_count == 0) break;
-    if (reactor.get_time() >= end_time) co_return due_count;
+    // Every call repeats the prediction, so a slow one must not take the time of the splits.
+    if (!end_time) end_time = get_midpoint(reactor, deadline);
+    if (reactor.get_time() >= *end_time) co_return due_count;
     CO_RETURN_IF_ERROR(co_await client.run_tasks(
         keys.size(), [&](size_t index) { return request_split(client, keys[index]); }));
     co_await sleep_for(reactor, keys.empty() ? move_poll_interval : split_poll_interval);

@@ -35,8 +35,8 @@ class BulkService {
   Task<absl::Status> load_rows(EdgeType type, uint64_t token, std::string_view batch,
                                MonotonicTime deadline);
 
-  // Returns FailedPrecondition while any run is active.
-  Task<absl::Status> check_no_run(MonotonicTime deadline);
+  // Returns FailedPrecondition while any run is active. The literal `conflict` ends its message.
+  Task<absl::Status> check_no_run(std::string_view conflict, MonotonicTime deadline);
 
  private:
   RunResult update_run(RunUpdate update, MonotonicTime deadline);

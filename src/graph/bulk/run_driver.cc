@@ -56,8 +56,7 @@ class RunStep {
         CO_RETURN_IF_ERROR((co_await set_fence(FencePhase::Open)).status());
         co_return Complete;
       case Purging:
-        CO_RETURN_IF_ERROR((co_await set_fence(FencePhase::Purging)).status());
-        CO_RETURN_IF_ERROR((co_await run_pass(PassKind::Purge)).status());
+        CO_RETURN_IF_ERROR(co_await purge_rows());
         co_return Releasing;
       default:
         // A write that begins in an open shard must not meet a delayed deletion in another.
@@ -102,6 +101,15 @@ class RunStep {
       co_await sleep_for(client_.get_context().reactor, poll_interval);
     }
     co_return absl::CancelledError();
+  }
+
+  // Edges from before a run that has not passed its check must stay. Only the shards know whether
+  // it has, because a recovery can have rolled back the record.
+  Task<absl::Status> purge_rows() {
+    CO_ASSIGN_OR_RETURN(const StepReply shards, co_await set_fence(FencePhase::Closed));
+    if (!shards.has_passed_check) co_return absl::OkStatus();
+    CO_RETURN_IF_ERROR((co_await set_fence(FencePhase::Purging)).status());
+    co_return (co_await run_pass(PassKind::Purge)).status();
   }
 
   // The lists that no plan has divided are cut now, before the type's requests would meet that.
@@ -184,11 +192,7 @@ Task<> reconcile_fence(ReactorContext& context, std::string key, EdgeType type, 
   if (!run.ok()) co_return;
   if (run->token < fence.token) {
     const RunUpdate update{
-        .action = RunAction::Adopt,
-        .type = type,
-        .token = fence.token,
-        .step = fence.step,
-        .next_state = fence.phase == FencePhase::Closed ? RunState::Releasing : RunState::Purging};
+        .action = RunAction::Adopt, .type = type, .token = fence.token, .step = fence.step};
     std::ignore = co_await client.call_shard<BulkRun>(get_run_record_key(),
                                                       BulkMessageKind::UpdateRun, update);
   } else if (!run->is_active()) {

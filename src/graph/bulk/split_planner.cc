@@ -21,8 +21,9 @@ constexpr double packed_row_bytes = 16;
 void visit_sections(auto rows, auto visit) {
   for (auto first = rows.begin(); first != rows.end();) {
     const Section section = first->get_section();
-    const auto end = std::partition_point(
-        first, rows.end(), [&](const auto& row) { return row.get_section() == section; });
+    // Most sections have one sampled row, so a binary search would be slower.
+    const auto end = std::find_if(first + 1, rows.end(),
+                                  [&](const auto& row) { return row.get_section() != section; });
     visit(std::span(std::exchange(first, end), end));
   }
 }
@@ -99,12 +100,16 @@ size_t SplitPlanner::predict_split_multiple(const std::vector<std::string>& boun
   const auto compute_multiple = [&](size_t shard_count) {
     return kv::compute_split_multiple(shard_count, reactor_count, options_.max_split_multiple);
   };
-  size_t multiple = compute_multiple(boundaries.size() - 1);
-  while (multiple < options_.max_split_multiple &&
-         compute_multiple(count_planned_shards(boundaries, multiple + 1)) > multiple) {
-    ++multiple;
+  size_t min_multiple = compute_multiple(boundaries.size() - 1);
+  for (size_t max_multiple = options_.max_split_multiple; min_multiple < max_multiple;) {
+    const size_t multiple = std::midpoint(max_multiple, min_multiple);
+    if (compute_multiple(count_planned_shards(boundaries, multiple)) >= multiple) {
+      min_multiple = multiple;
+    } else {
+      max_multiple = multiple - 1;
+    }
   }
-  return multiple;
+  return min_multiple;
 }
 
 // Takes the median of the oversized lists, so that a shard with many needs few rounds.

@@ -169,7 +169,10 @@ Task<absl::Status> ChangeService::set_retention(uint64_t seconds, uint64_t max_b
     co_return create_partial_retention_error(old_status.status());
   }
   // A run that begins after this check finds the retention before it opens its type, and aborts.
-  if (seconds > 0) CO_RETURN_IF_ERROR(co_await BulkService(context_).check_no_run(deadline));
+  if (seconds > 0) {
+    CO_RETURN_IF_ERROR(co_await BulkService(context_).check_no_run(
+        "writes no change records; complete or abort it first", deadline));
+  }
   const ChangeRetention& old = old_status->retention;
   const ChangeRetention retention{old.generation + (old.is_enabled() == (seconds > 0) ? 0 : 1),
                                   old.revision + 1, seconds, max_bytes,

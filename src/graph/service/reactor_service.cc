@@ -126,12 +126,21 @@ class ReactorService final : public GraphService {
                                  map_result(std::move(on_done), decode<LossPage>));
   }
 
+  // No repair covers the rows of a bulk load, so only the unrepaired loss keeps them from opening.
   void end_repair(std::string_view key, uint64_t loss_id, MonotonicTime deadline,
                   Callback<const absl::Status&> on_done) override {
-    auto on_reply = discard_value<std::string_view>(std::move(on_done));
-    context_.router.send_request(
-        key, view_bytes(WriteHeader{.step = WriteStep::EndRepair, .version = loss_id}),
-        {kv::RequestKind::Write, kv::Priority::Bulk, deadline}, std::move(on_reply));
+    constexpr std::string_view conflict =
+        "can have lost rows; cancel it with `hivegraph import --bulk --abort --type TYPE`, and "
+        "repair again";
+    auto on_checked = [=, this, key = std::string(key),
+                       on_done = std::move(on_done)](const absl::Status& status) mutable {
+      if (!status.ok()) return on_done(status);
+      context_.router.send_request(
+          key, view_bytes(WriteHeader{.step = WriteStep::EndRepair, .version = loss_id}),
+          {kv::RequestKind::Write, kv::Priority::Bulk, deadline},
+          discard_value<std::string_view>(std::move(on_done)));
+    };
+    spawn_task(bulk_service_.check_no_run(conflict, deadline), std::move(on_checked));
   }
 
   ChangeService& get_changes() override { return changes_; }

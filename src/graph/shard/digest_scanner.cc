@@ -23,6 +23,10 @@ class DigestBuilder {
     if (request_.cursor.follows_index) {
       last_index_ = Section::from_key(request_.cursor.key).get_sibling(SectionKind::Index);
     }
+    // A type without rows counts too, because a recovery can have lost them.
+    for (const auto& [type, fence] : bulk_.get_saved().fences) {
+      if (fence.phase != FencePhase::Open) page_.closed_types.push_back(type);
+    }
   }
 
   kv::RowVisit visit_row(std::string_view key, std::string_view value) {

@@ -113,9 +113,9 @@ std::optional<std::string> GraphStateMachine::prepare_split(std::string_view key
   if (!divides_forward_list(key)) return "";
   const ListId id{section.get_type(), Direction::Out,
                   invert_vertex_hash(section.get_vertex_hash())};
-  if (const FencePhase phase = state_.bulk.get_fence(id.type).phase;
-      phase != FencePhase::Open && phase != FencePhase::Closed) {
-    return prepare_loaded_list_split(state_, rows, id, phase);
+  if (const BulkFence fence = state_.bulk.get_fence(id.type);
+      fence.phase != FencePhase::Open && state_.bulk.has_passed_check(id.type, fence.token)) {
+    return prepare_loaded_list_split(state_, rows, id, fence.phase);
   }
   ForwardList list(rows, state_.shard.get_descriptor().range, state_.intents, id);
   if (!list.load_list()) return std::nullopt;

@@ -33,11 +33,21 @@ Section find_next_section(const VertexScanRequest& request, std::string_view key
                         static_cast<EdgeType>(static_cast<int>(section.get_type()) + 1));
 }
 
+// A page must not omit a closed type instead, because that can have edges from before its run.
+bool refuse_closed_scan(ShardState& state, const VertexScanRequest& request,
+                        const kv::Responder& responder) {
+  const absl::Status status = state.bulk.check_open(
+      request.includes_all_types != 0 ? std::nullopt : std::optional(request.type));
+  if (!status.ok()) state.shard.send_error(responder, status);
+  return !status.ok();
+}
+
 }  // namespace
 
 void VertexScanner::start_scan(const kv::Request& received) {
   const auto request = load_value<VertexScanRequest>(received.payload.data());
   const kv::Responder& responder = received.responder;
+  if (refuse_closed_scan(state_, request, responder)) return;
   const auto undone_lists = std::make_shared<ListSet>();
   std::erase_if(state_.undone_lists, [](const auto& lists) { return lists.expired(); });
   if (request.direction == Direction::Out) state_.undone_lists.push_back(undone_lists);
@@ -55,6 +65,7 @@ void VertexScanner::start_scan(const kv::Request& received) {
     if (options.range.contains(start_key)) options.range.end = start_key;
   }
   state_.shard.scan_keys(std::move(options), [=, this](const kv::ScanResult& result) {
+    if (refuse_closed_scan(state_, request, responder)) return;
     state_.shard.send_reply(responder, encode(build_page(request, result, *undone_lists)));
   });
 }
@@ -65,7 +76,7 @@ VertexPage VertexScanner::build_page(const VertexScanRequest& request, const kv:
   const auto add_if_covered = [&](const Section& section) {
     if (section == select_section(request, section.get_vertex_hash(), section.get_type()) &&
         section.get_start_key() >= request.get_first_section().get_start_key() &&
-        section.get_start_key() < result.next_key && !state_.bulk.is_closed(section.get_type())) {
+        section.get_start_key() < result.next_key) {
       start_keys.emplace(section.get_start_key());
     }
   };
