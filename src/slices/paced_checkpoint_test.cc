@@ -29,10 +29,13 @@ class PacedCheckpointTest : public StoreFixture {
     ASSERT_TRUE(get_reactor().get_scheduler().has_interactive_load());
   }
 
-  // Each shard's state is the log position of the last capture. `on_shard` precedes its capture.
+  // Each state is the log position of the last capture. `on_shard` precedes its capture.
   absl::Status write_checkpoint(Callback<ShardId> on_shard) {
     return node.run_task(get_store().write_checkpoint(
-        [this] { return CheckpointState{++log_position_}; },
+        [this] {
+          ++log_position_;
+          return CheckpointState{log_position_, std::to_string(log_position_)};
+        },
         [this, on_shard = std::move(on_shard)](ShardId id) mutable {
           on_shard(id);
           get_store().find_shard(id)->set_state(absl::Cord(std::to_string(log_position_)));
@@ -97,11 +100,38 @@ TEST_F(PacedCheckpointTest, CapturesAgainIfCapturedShardAbsorbsUncapturedOne) {
             }),
             absl::OkStatus());
   restart_node();
-  EXPECT_EQ(get_store().get_recovered_state().log_position, 2);
+  EXPECT_EQ(get_store().get_recovered_state().log_position, 1);
+  EXPECT_EQ(get_store().get_recovered_state().reactor_state, "2");
   ASSERT_THAT(get_store().list_shards(), ::testing::ElementsAre(ShardId{1}));
   ShardRows& shard = *get_store().find_shard(ShardId{1});
   EXPECT_EQ(std::string(shard.get_state()), "2");
   EXPECT_EQ(find_value(shard, get_key(shard_count)).value(), "v");
+}
+
+TEST_F(PacedCheckpointTest, CapturesAgainOnlyShardsThatSplitOrAreReplaced) {
+  const ShardId right_id{shard_count + 1};
+  const std::string split_key = get_key(1) + "5";
+  put_value(*get_store().find_shard(ShardId{1}), split_key, "v");
+  start_requests();
+  ASSERT_EQ(write_checkpoint([&](ShardId id) {
+              if (id != ShardId{shard_count / 2}) return;
+              get_reactor().post([&] {
+                get_store().split_at(ShardId{1}, split_key, right_id);
+                get_store().install_slices(create_empty_image(ShardId{2}, {}, {}));
+                get_store().remove_shard(ShardId{3});
+              });
+            }),
+            absl::OkStatus());
+  restart_node();
+  EXPECT_EQ(get_store().get_recovered_state().log_position, 1);
+  EXPECT_EQ(get_store().list_shards().size(), shard_count);
+  for (const ShardId id : get_store().list_shards()) {
+    const bool is_involved = id == ShardId{1} || id == ShardId{2} || id == right_id;
+    EXPECT_EQ(std::string(get_store().find_shard(id)->get_state()), is_involved ? "2" : "1");
+  }
+  EXPECT_EQ(get_store().find_shard(ShardId{1})->get_range().end, split_key);
+  EXPECT_EQ(get_store().find_shard(ShardId{2})->get_range(), KeyRange{});
+  EXPECT_EQ(find_value(*get_store().find_shard(right_id), split_key).value(), "v");
 }
 
 TEST_F(PacedCheckpointTest, DeletesAllObsoleteFilesBesideInteractiveRequests) {

@@ -90,7 +90,6 @@ ShardRows& SliceStore::add_shard(ShardImage image) {
   std::unique_ptr<ShardRows>& shard = core_.shards[image.id];
   HIVEGRAPH_CHECK(shard == nullptr, "the store already has shard {}", image.id);
   shard = std::make_unique<ShardRows>(core_, loader_, std::move(image));
-  ++shard_set_version_;
   core_.schedule_usage_update();
   return *shard;
 }
@@ -102,7 +101,7 @@ ShardRows& SliceStore::create_shard(ShardId id, Lane lane, const KeyRange& range
 void SliceStore::remove_shard(ShardId id) {
   get_shard(id).retire_slices();
   core_.shards.erase(id);
-  ++shard_set_version_;
+  captured_images_.erase(id);
   core_.schedule_usage_update();
 }
 
@@ -110,7 +109,7 @@ ShardRows& SliceStore::install_slices(ShardImage image) {
   ShardRows* const shard = find_shard(image.id);
   if (shard == nullptr) return add_shard(std::move(image));
   shard->assign_image(std::move(image));
-  ++shard_set_version_;
+  captured_images_.erase(shard->get_id());
   core_.schedule_usage_update();
   return *shard;
 }
@@ -121,11 +120,13 @@ ShardRows& SliceStore::split_at(ShardId id, std::string_view key, ShardId right_
                   "the split key is not inside shard {}", id);
   ShardRows& right = create_shard(right_id, left.get_lane(), {});
   left.split_into(key, right);
+  captured_images_.erase(id);
   return right;
 }
 
 void SliceStore::merge_shards(ShardId id, ShardId absorbed_id) {
   get_shard(id).absorb_shard(get_shard(absorbed_id));
+  captured_images_.erase(id);
   remove_shard(absorbed_id);
 }
 
@@ -163,40 +164,41 @@ Task<absl::Status> SliceStore::write_checkpoint(absl::AnyInvocable<CheckpointSta
   co_return status;
 }
 
-Task<bool> SliceStore::capture_shards(Manifest& manifest, Callback<ShardId>& save_shard_state,
-                                      bool is_paced) {
-  const uint64_t version = shard_set_version_;
-  const std::vector<ShardId> ids = list_shards();
-  const auto capture_next_shards = [&] {
-    for (size_t count = 0; count < shards_per_capture_step && version == shard_set_version_ &&
-                           manifest.shards.size() < ids.size();
-         ++count) {
-      const ShardId id = ids[manifest.shards.size()];
-      if (save_shard_state) save_shard_state(id);
-      manifest.shards.push_back(get_shard(id).create_snapshot());
-    }
-  };
+ShardImage SliceStore::capture_shard(ShardRows& shard, Callback<ShardId>& save_shard_state) {
+  if (save_shard_state) save_shard_state(shard.get_id());
+  return shard.create_snapshot();
+}
+
+// A step sees every change of the shard set whole, and a later change discards the images of all
+// shards that it involves. So the remaining images agree with the shard set at any later time.
+Task<> SliceStore::capture_in_steps(Callback<ShardId>& save_shard_state) {
   CoreScheduler& scheduler = core_.reactor.get_scheduler();
-  while (manifest.shards.size() < ids.size()) {
-    if (version != shard_set_version_) co_return false;
-    if (is_paced && scheduler.has_interactive_load()) {
-      co_await scheduler.run_step(WorkClass::Checkpoint, capture_next_shards);
-    } else {
-      capture_next_shards();
-    }
+  const std::vector<ShardId> ids = list_shards();
+  for (size_t index = 0; index < ids.size() && scheduler.has_interactive_load();) {
+    co_await scheduler.run_step(WorkClass::Checkpoint, [&] {
+      for (const size_t end = std::min(index + shards_per_capture_step, ids.size()); index < end;
+           ++index) {
+        if (ShardRows* const shard = find_shard(ids[index])) {
+          captured_images_.emplace(ids[index], capture_shard(*shard, save_shard_state));
+        }
+      }
+    });
   }
-  co_return true;
 }
 
 Task<absl::Status> SliceStore::save_checkpoint(absl::AnyInvocable<CheckpointState()> capture,
                                                Callback<ShardId> save_shard_state) {
-  Manifest manifest;
-  uint64_t released_bytes = 0;
-  for (bool is_paced = save_shard_state != nullptr;; is_paced = false) {
-    CheckpointState state = capture ? capture() : CheckpointState{};
-    manifest = {state.log_position, std::move(state.reactor_state)};
-    released_bytes = core_.obsolete_bytes;
-    if (co_await capture_shards(manifest, save_shard_state, is_paced)) break;
+  CheckpointState state = capture ? capture() : CheckpointState{};
+  const uint64_t released_bytes = core_.obsolete_bytes;
+  if (save_shard_state) {
+    co_await capture_in_steps(save_shard_state);
+    state.reactor_state = capture().reactor_state;
+  }
+  Manifest manifest{state.log_position, std::move(state.reactor_state)};
+  for (const auto& [id, shard] : core_.shards) {
+    auto captured = captured_images_.extract(id);
+    manifest.shards.push_back(captured ? std::move(captured.mapped())
+                                       : capture_shard(*shard, save_shard_state));
   }
 
   SliceDirectory& directory = core_.directory;

@@ -7,6 +7,8 @@
 //   co_await store.write_checkpoint([&] { return CheckpointState{log.get_end_position()}; });
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <deque>
 #include <string>
 #include <vector>
@@ -75,8 +77,8 @@ class SliceStore {
   //
   // With `save_shard_state`, which runs right before a shard is captured, the shards are captured
   // one by one between interactive requests. Each can then be newer than the log position, so the
-  // replay must skip the records that it reflects. If a shard is added, removed, replaced, split or
-  // merged meanwhile, everything is captured again in one step.
+  // replay must skip the records that it reflects. The last step captures the shards that have been
+  // added, replaced, split or merged meanwhile, and calls `capture` again for the reactor's state.
   Task<absl::Status> write_checkpoint(absl::AnyInvocable<CheckpointState()> capture,
                                       Callback<ShardId> save_shard_state = nullptr);
   // The first half of a checkpoint. It frees the memory of the deltas, but a restart does not find
@@ -140,8 +142,9 @@ class SliceStore {
  private:
   ShardRows& get_shard(ShardId id) const;
   ShardRows& add_shard(ShardImage image);
-  // Returns false, with only some shards in `manifest`, if the set of shards has changed.
-  Task<bool> capture_shards(Manifest& manifest, Callback<ShardId>& save_shard_state, bool is_paced);
+  static ShardImage capture_shard(ShardRows& shard, Callback<ShardId>& save_shard_state);
+  // Fills `captured_images_` while there is interactive load.
+  Task<> capture_in_steps(Callback<ShardId>& save_shard_state);
   Task<absl::Status> save_checkpoint(absl::AnyInvocable<CheckpointState()> capture,
                                      Callback<ShardId> save_shard_state);
 
@@ -154,7 +157,8 @@ class SliceStore {
   // The manifest and the layout file are replaced after each scrub pass, because only a start reads
   // them, and would find damage to one copy too late.
   uint64_t saved_scrub_pass_count_ = 0;
-  uint64_t shard_set_version_ = 0;  // Rises when a shard is added, removed or replaced.
+  // Of the running checkpoint. A shard that is removed, replaced, split or merged loses its image.
+  absl::flat_hash_map<ShardId, ShardImage> captured_images_;
   bool is_checkpoint_running_ = false;
   std::deque<Callback<>> checkpoint_waiters_;
 };
