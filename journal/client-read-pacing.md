@@ -21,6 +21,18 @@ The setup was that of [cheap Raft groups](cheap-raft-groups.md#results), on a bu
 
 The 99th percentile at 150,000 operations a second did not improve: it was 55 ms before and 59 ms after.
 
+## It does not cause the deployment benchmark's tail
+
+Three alternating runs of 15 s of `8b0d120` on an idle machine, at size 0.25 and 50,000 operations a second per core,
+with under 0.05% of steal time:
+
+| | p99, ms | p50, ms |
+|---|---|---|
+| With pacing | 26.1, 22.8, 22.8 | 6.3 to 6.9 |
+| Without | 23.3, 32.0, 23.8 | 7.3 to 8.6 |
+
+[Checkpoints](paced-checkpoints.md) were the cause.
+
 ## Open question
 
 On a second machine at 90,000 operations a second per core, which was near saturation, 4 of 6 runs with pacing had
