@@ -62,6 +62,10 @@ The two were not timed apart.
 | Rewrites | | 9,235 | 1,472 |
 | Processor time, s | 1.6 | 22.7 | 3.1 |
 
+The first version took a node of 128 MiB to 139 and 154 MiB under values of 1 MiB, where two tests allow 128. A store of up to 128 MiB therefore keeps
+the plain budget and throttles a slice at 1.5 times its limit, and pages that exceed a batch do not overlap. That still left
+peaks of 136 MiB, so large values now get credit only from a rewrite that has lasted 0.5 s.
+
 ## Reads
 
 A page `WITHPROPS` first asks for all properties of its list, if they lie in at most 32 KiB of pages. A list without any needs no lookup for

@@ -81,7 +81,7 @@ void BaseWriter::add_page(std::string_view bytes, PageEntry entry) {
 
 absl::AnyInvocable<absl::Status()> BaseWriter::create_write_job() {
   ByteBuffer pages = std::exchange(buffer_, {});
-  buffer_.reserve(pages.size() + block_size_bytes);
+  buffer_.reserve(std::min(pages.size(), shard_builder_buffer_bytes) + block_size_bytes);
   return [this, pages = std::move(pages)] { return file_.append_bytes(pages.view()); };
 }
 

@@ -8,6 +8,7 @@ namespace hivegraph::slices {
 namespace {
 
 constexpr Duration deletion_rewrite_delay = 3min;
+constexpr Duration max_uncredited_duration = 500ms;
 constexpr uint64_t min_freed_large_bytes = 64 * kibibyte;
 
 // Returns the size of up to `count` of `total_count` equal items.
@@ -103,7 +104,9 @@ class Rewrite {
   uint64_t expected_bytes_ = 0;  // Of the outputs.
   uint64_t input_base_bytes_ = 0;
   uint64_t input_delta_bytes_ = 0;
+  uint64_t input_delta_count_ = 0;
   uint64_t credited_delta_bytes_ = 0;
+  const MonotonicTime start_time_ = core_.reactor.get_time();
   SliceList outputs_;
   std::optional<size_t> unreadable_input_index_;
 };
@@ -118,6 +121,7 @@ Task<absl::Status> Rewrite::run_rewrite() {
     expected_bytes_ += estimate_output_bytes(image);
     input_base_bytes_ += image.base_bytes;
     input_delta_bytes_ += image.delta_bytes;
+    input_delta_count_ += image.put_count + image.deletion_count;
   }
   // A rewrite that frees space must also be possible when little is left.
   CO_ASSIGN_OR_RETURN(const auto reservation, co_await run_io([&] {
@@ -190,14 +194,25 @@ Task<absl::Status> Rewrite::copy_rows(SliceBuilder& builder, OverlappedJob& writ
     if (builder.get_buffered_bytes() < core_.get_batch_bytes(WorkClass::Rewrite)) continue;
     CO_RETURN_IF_ERROR(co_await write_job.wait_for_job());
     grant_write_credit(written_progress);
+    const bool is_oversized = builder.get_buffered_bytes() > 2 * core_.limits.batch_bytes;
     write_job.start_job(builder.create_write_job());
     written_progress =
         compute_ratio(scanner.get_scanned_bytes(), input_base_bytes_ + input_delta_bytes_);
+    if (!is_oversized) continue;
+    // The store's memory does not count two such batches.
+    CO_RETURN_IF_ERROR(co_await write_job.wait_for_job());
+    grant_write_credit(written_progress);
   }
   co_return absl::OkStatus();
 }
 
 void Rewrite::grant_write_credit(double progress) {
+  // Each write during a rewrite is copied several times, and large ones overdraw their credit. A
+  // short wait for the end of the rewrite costs them less.
+  if (input_delta_bytes_ > input_delta_count_ * (core_.limits.batch_bytes / 4) &&
+      core_.reactor.get_time() < start_time_ + max_uncredited_duration) {
+    return;
+  }
   const auto size_bytes =
       static_cast<uint64_t>(std::min(progress, 1.0) * static_cast<double>(input_delta_bytes_));
   core_.record_folded_bytes(size_bytes - credited_delta_bytes_);

@@ -121,13 +121,18 @@ Task<absl::Status> SliceScanner::scan_step(RowSink& sink) {
   if (is_done()) co_return absl::OkStatus();
   if (!base_) CO_RETURN_IF_ERROR(co_await open_slice());
   if (page_ == window_end_page_) {
-    const bool reads_ahead = work_class_ == WorkClass::Rewrite;
-    if (!reads_ahead) std::swap(window_, *next_window_);  // One buffer suffices.
-    if (!read_job_.is_started()) start_read(page_);
+    if (!read_job_.is_started()) {
+      std::swap(window_, *next_window_);  // One buffer suffices.
+      start_read(page_);
+    }
     CO_RETURN_IF_ERROR(co_await read_job_.wait_for_job());
     std::swap(window_, *next_window_);
     window_end_page_ = next_end_page_;
-    if (reads_ahead && window_end_page_ < end_page_) start_read(window_end_page_);
+    // The store's memory does not count a second page that exceeds a batch.
+    if (work_class_ == WorkClass::Rewrite && window_end_page_ < end_page_ &&
+        base_->get_table().get_size_bytes(window_end_page_) <= core_.limits.batch_bytes) {
+      start_read(window_end_page_);
+    }
   }
   co_await core_.run_step(work_class_, [&] { scan_loaded_pages(sink); });
   co_return absl::OkStatus();

@@ -17,8 +17,9 @@ constexpr uint64_t small_row_bytes = 64;
 constexpr uint64_t max_row_weight = 8;
 // With 1, rewrites alone would write 450 bytes for each edge write. See journal/cpu-costs.md.
 constexpr double min_row_weight = 1.5;
+constexpr size_t min_weighted_memory_bytes = 128 * mebibyte;
 // The excess ratio at which writes stop. A slice at twice its limit can double during its rewrite.
-constexpr double stall_excess_ratio = 4;
+constexpr double stall_excess_ratio = 5;
 
 }  // namespace
 
@@ -168,8 +169,14 @@ size_t StoreCore::get_batch_bytes(std::optional<WorkClass> work_class) const {
 }
 
 uint64_t StoreCore::get_delta_budget_bytes() const {
-  const auto share_bytes =
-      static_cast<uint64_t>(static_cast<double>(usage.weighted_base_bytes) * options.delta_ratio);
+  // A small node needs its memory for the requests with large values, and their copies.
+  const uint64_t max_extra_bytes =
+      (limits.memory_bytes - std::min(limits.memory_bytes, min_weighted_memory_bytes)) / 2;
+  const auto compute_share = [&](uint64_t base_bytes) {
+    return static_cast<uint64_t>(static_cast<double>(base_bytes) * options.delta_ratio);
+  };
+  const uint64_t share_bytes = std::min(compute_share(usage.weighted_base_bytes),
+                                        compute_share(usage.base_bytes) + max_extra_bytes);
   // A follower's deltas need no memory, but it must be able to index them when it becomes leader.
   return std::min<uint64_t>(std::max<uint64_t>(share_bytes, options.min_delta_budget_bytes),
                             limits.memory_bytes / 2);
@@ -188,11 +195,13 @@ double StoreCore::get_budget_ratio(bool is_bulk) const {
 }
 
 double StoreCore::get_excess_ratio() const {
+  // The deltas that a slice gets during its rewrite are in memory up to four times.
+  const double slice_factor = limits.memory_bytes < min_weighted_memory_bytes ? 2 : 1;
   // Twice the limit of the index would exceed that of the open slices, and close some.
   return std::max(
       {get_budget_ratio(/*is_bulk=*/false) - 1, get_budget_ratio(/*is_bulk=*/true) - 1,
        2 * (compute_ratio(usage.indexed_delta_bytes, limits.get_index_limit_bytes()) - 1),
-       usage.max_slice_delta_ratio - 1});
+       slice_factor * (usage.max_slice_delta_ratio - 1)});
 }
 
 void StoreCore::update_throttle() {
