@@ -61,6 +61,9 @@ class CoreScheduler {
   const Reactor& get_reactor() const { return reactor_; }
   // `backlog` is 0 if the work can wait, and 1 or more if requests are about to wait for it.
   void set_backlog(WorkClass work_class, double backlog);
+  double get_backlog(WorkClass work_class) const {
+    return buckets_[static_cast<size_t>(work_class)].backlog;
+  }
   void add_usage(WorkClass work_class, Duration cpu_time);
   // Returns when the class has paid for its usage.
   MonotonicTime get_resume_time(WorkClass work_class, MonotonicTime now);

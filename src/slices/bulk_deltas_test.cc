@@ -59,8 +59,12 @@ TEST_F(BulkDeltasTest, LeaveASliceOpenWhileItIsRead) {
   shard.set_role(ShardRole::Leader);
   ASSERT_EQ(count_links(shard, 1).value(), 10);
   const uint64_t opened_count = get_metrics().opened_slice_count;
-  load_runs(shard, 10, 1000, /*run_count=*/2);
-  EXPECT_EQ(count_links(shard, 0).value(), 1000);
+  // Sweeps fall between a read and the next batch.
+  for (uint64_t index = 10; index < 100; index += 10) {
+    node.simulation.run_for(700ms);
+    load_runs(shard, index, index + 10, /*run_count=*/2);
+    EXPECT_EQ(count_links(shard, 0).value(), index + 10);
+  }
   EXPECT_EQ(get_metrics().opened_slice_count, opened_count);
 }
 

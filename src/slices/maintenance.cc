@@ -87,7 +87,8 @@ void Maintenance::close_idle_followers() {
       slice->open = nullptr;
     }
   });
-  core_.read_count_at_last_sweep = core_.read_count;
+  core_.read_count_at_previous_sweep =
+      std::exchange(core_.read_count_at_last_sweep, core_.read_count);
 }
 
 // A delta file stays until every slice with a chunk in it has been rewritten, so slices that are

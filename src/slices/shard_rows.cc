@@ -117,7 +117,7 @@ void ShardRows::apply_batch(const storage::MutationBatch& batch) {
 // Indexing a delta costs more than all its other work, so a slice without recent reads closes.
 void ShardRows::prepare_bulk_slice(Slice& slice) {
   slice.image.has_bulk_deltas = true;
-  if (!slice.open || slice.last_read_number > core_.read_count_at_last_sweep) return;
+  if (!slice.open || slice.last_read_number > core_.read_count_at_previous_sweep) return;
   slice.open = nullptr;
   slice.prefetch_stage = PrefetchStage::Open;
 }

@@ -122,6 +122,7 @@ class StoreCore {
   absl::btree_map<ShardId, std::unique_ptr<ShardRows>> shards;
   uint64_t read_count = 0;
   uint64_t read_count_at_last_sweep = 0;
+  uint64_t read_count_at_previous_sweep = 0;  // The last one can have been an instant ago.
   // Until then, further batches of a bulk load are expected.
   MonotonicTime bulk_load_end_time = MonotonicTime::min();
   // The distinct slices that have been read since the last retry of an operation began.

@@ -13,12 +13,8 @@ namespace hivegraph::graph {
 namespace {
 
 // Beside interactive requests, rows are logged in commands of about this size, one at a time.
-constexpr size_t paced_command_size_bytes = 16 * kibibyte;
-// The CPU time that a byte of rows causes on a reactor, which also follows other shards, with the
-// rewrites. See journal/bulk-import-server.md.
-constexpr Duration cpu_time_per_row_byte = 30ns;
+constexpr size_t paced_command_size_bytes = 8 * kibibyte;
 constexpr Duration fence_check_interval = 10s;
-constexpr Duration max_pacing_delay = 1s;
 // Placement starts to move a sub-partition within this time of its split or its last move.
 constexpr Duration settlement_duration = 3500ms;
 
@@ -159,8 +155,9 @@ std::optional<std::string> prepare_loaded_list_split(const ShardState& state,
 }
 
 // The requests of an earlier leader's driver can still arrive, so each run takes a new step.
-BulkLeader::BulkLeader(ShardState& state, ReactorContext& context, SplitPolicy& split_policy)
-    : state_(state), context_(context), split_policy_(split_policy) {
+BulkLeader::BulkLeader(ShardState& state, ReactorContext& context, SplitPolicy& split_policy,
+                       RowPacer& row_pacer)
+    : state_(state), context_(context), split_policy_(split_policy), row_pacer_(row_pacer) {
   watch_fences();
   for (const auto& [type, run] : state.bulk.get_runs()) {
     if (!needs_driver(run.state)) continue;
@@ -225,23 +222,36 @@ void BulkLeader::receive_rows(const kv::Request& request) {
     return;
   }
   const MonotonicTime now = context_.reactor.get_time();
-  const Duration delay = std::max(scheduler.get_resume_time(WorkClass::Bulk, now), now) - now;
-  if (delay > max_pacing_delay) {
-    return state_.shard.send_error(
-        request.responder, absl::ResourceExhaustedError("bulk rows yield to other requests"));
+  const double backlog = std::max(scheduler.get_backlog(WorkClass::Rewrite),
+                                  scheduler.get_backlog(WorkClass::Checkpoint));
+  const auto interval = row_pacer_.reserve_interval(
+      command.batch.size(), scheduler.get_cpu_share(WorkClass::Bulk, now), backlog, now);
+  if (interval) {
+    spawn_task(propose_paced_rows(std::string(request.payload), request.responder, *interval));
+    return;
   }
-  scheduler.add_usage(WorkClass::Bulk, cpu_time_per_row_byte * command.batch.size());
-  spawn_task(propose_paced_rows(std::string(request.payload), request.responder, delay));
+  // The router resends the whole batch soon after a refusal.
+  run_after(context_.reactor, RowPacer::max_delay / 2,
+            lifetime_.guard_callback([this, responder = request.responder] {
+              state_.shard.send_error(
+                  responder, absl::ResourceExhaustedError("bulk rows yield to other requests"));
+            }));
 }
 
 // A fence never falls, so the reply to the last command holds for all.
-Task<> BulkLeader::propose_paced_rows(std::string bytes, kv::Responder responder, Duration delay) {
-  co_await await_callback([&](auto on_due) {
-    run_after(context_.reactor, delay, lifetime_.guard_callback(std::move(on_due)));
-  });
+Task<> BulkLeader::propose_paced_rows(std::string bytes, kv::Responder responder,
+                                      RowPacer::Interval interval) {
   auto command = parse_bulk_message<RowsCommand>(bytes);
+  const auto total_bytes = std::max<int64_t>(std::ssize(command.batch), 1);
   for (ByteReader input(command.batch);;) {
     const std::string_view rest = input.get_remaining();
+    const MonotonicTime due_time =
+        interval.start_time + (interval.duration * (total_bytes - std::ssize(rest)) / total_bytes);
+    co_await await_callback([&](auto on_due) {
+      const MonotonicTime now = context_.reactor.get_time();
+      run_after(context_.reactor, std::max(due_time, now) - now,
+                lifetime_.guard_callback(std::move(on_due)));
+    });
     size_t size_bytes = 0;
     while (!input.empty() && size_bytes < paced_command_size_bytes) {
       size_bytes += RowGroup::read_group(input).bytes.size();

@@ -7,6 +7,7 @@
 
 #include "base/lifetime.h"
 #include "graph/bulk/bulk_messages.h"
+#include "graph/bulk/row_pacer.h"
 #include "graph/reactor_context.h"
 #include "graph/shard/shard_state.h"
 #include "graph/shard/split_policy.h"
@@ -17,7 +18,8 @@ namespace hivegraph::graph {
 // Serves the requests of bulk loads while its replica serves, and drives the runs that it records.
 class BulkLeader {
  public:
-  BulkLeader(ShardState& state, ReactorContext& context, SplitPolicy& split_policy);
+  BulkLeader(ShardState& state, ReactorContext& context, SplitPolicy& split_policy,
+             RowPacer& row_pacer);
 
   void receive_write(const kv::Request& request);
   void execute_read(const kv::Request& request);
@@ -36,7 +38,8 @@ class BulkLeader {
 
   void check_fences();
   void receive_rows(const kv::Request& request);
-  Task<> propose_paced_rows(std::string bytes, kv::Responder responder, Duration delay);
+  Task<> propose_paced_rows(std::string bytes, kv::Responder responder,
+                            RowPacer::Interval interval);
   void propose_update(const RunUpdate& update);
   bool is_unsettled();
   BulkRun find_run(std::optional<EdgeType> type) const;
@@ -44,6 +47,7 @@ class BulkLeader {
   ShardState& state_;
   ReactorContext& context_;
   SplitPolicy& split_policy_;
+  RowPacer& row_pacer_;
   absl::btree_map<EdgeType, Driver> drivers_;
   std::unique_ptr<Timer> watch_timer_;
   // The members that is_unsettled() has seen last, and since when.

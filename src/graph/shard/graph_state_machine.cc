@@ -179,7 +179,8 @@ void GraphStateMachine::start_serving() {
   gap_tracker_ = std::make_unique<GapTracker>(context_->common);
   vertex_scanner_ = std::make_unique<VertexScanner>(state_);
   condition_reader_ = std::make_unique<ConditionReader>(state_);
-  bulk_leader_ = std::make_unique<BulkLeader>(state_, context_->common, split_policy_);
+  bulk_leader_ =
+      std::make_unique<BulkLeader>(state_, context_->common, split_policy_, context_->row_pacer);
   split_policy_.start_serving(context_->common.router);
 }
 

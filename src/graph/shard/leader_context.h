@@ -4,6 +4,7 @@
 
 #include <memory>
 
+#include "graph/bulk/row_pacer.h"
 #include "graph/changes/commit_clock.h"
 #include "graph/object_pool.h"
 #include "graph/rate_meter.h"
@@ -59,6 +60,7 @@ struct LeaderContext {
   size_t expired_intent_count = 0;  // Of all replicas, at the last count.
   MonotonicTime next_intent_count_time;
   RateMeter fetch_rates;  // Of hot lists.
+  RowPacer row_pacer;
   ObjectPool<StepRequest> step_requests;
   ObjectPool<PendingReply> replies;
   ByteBuffer request_buffer;
