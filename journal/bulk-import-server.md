@@ -59,6 +59,10 @@ directly from the batches, without delta files.
   rest, so all batches in flight passed together. `RowPacer` queues them, and slows with the store's backlog.
 - **Slices in use closed.** "No read since the last sweep" is true of every slice just after a sweep. The next read then indexed all its
   deltas, and the replies behind it waited. The test now spans two sweeps.
+- **A deposed leader refused rows for good.** It checked the fence before proposing, and lacked the new one after a pause. One simulator
+  seed found it. Only apply checks the fence now.
+- **The loader gave up on a slow cluster.** Two loads that shared one disk each had a batch without an answer for 60 s. The cause was not
+  found. The loader now repeats for 10 minutes, but a batch that is applied after its deadline is still written again.
 
 ## Beside requests
 

@@ -3,6 +3,8 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
+#include <array>
+#include <atomic>
 #include <future>
 #include <map>
 #include <mutex>
@@ -23,6 +25,37 @@ constexpr size_t max_default_connection_count = 64;
 // A node may have this many times its even share of the batches in flight.
 constexpr size_t max_node_share_factor = 2;
 constexpr std::chrono::seconds route_refresh_interval{1};
+
+// A batch is repeated until no batch has been acknowledged for this long.
+constexpr std::chrono::minutes progress_timeout{10};
+
+// Repeats batches beyond the client's retry timeout, because a load can keep a node's disk behind
+// for minutes. Thread-safe.
+class BatchRepeater {
+ public:
+  void send_batch(client::Client& client, const client::Command& command) {
+    while (true) {
+      try {
+        client.execute(command, client::Retry::Always);
+        progress_time_ = Clock::now();
+        return;
+      } catch (const client::Error& error) {
+        using enum client::ErrorCode;
+        if (!contains(std::array{Unavailable, Overloaded, Indeterminate}, error.get_code()) ||
+            is_stopped_ || Clock::now() > progress_time_.load() + progress_timeout) {
+          throw;
+        }
+      }
+    }
+  }
+  void stop_repeating() { is_stopped_ = true; }
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  std::atomic<Clock::time_point> progress_time_ = Clock::now();
+  std::atomic<bool> is_stopped_ = false;
+};
 
 // The idle connections to each node. Thread-safe.
 class ConnectionCache {
@@ -95,21 +128,24 @@ void send_batches(ClientPool& pool, const std::deque<BulkRun>& runs, SpillFile& 
                             .random_seed = partition.index,
                             .max_batches_per_node = max_batches_per_node});
   scheduler.set_router(read_routes(control_client, batches, addresses));
+  BatchRepeater repeater;
   const auto run_worker = [&] {
     // A failure stops the other workers too.
     const absl::Cleanup stop_others = [&] { scheduler.cancel_batches(); };
     while (const auto assignment = scheduler.take_batch()) {
       StoredBatch& batch = batches[assignment->batch_index];
       client::Client client = connections.take_client(assignment->address);
-      client.execute(runs[batch.type_index].build_rows_command(batch.take_rows(file)),
-                     client::Retry::Always);
+      repeater.send_batch(client, runs[batch.type_index].build_rows_command(batch.take_rows(file)));
       connections.return_client(std::move(client), max_batches_per_node);
       scheduler.complete_batch(*assignment);
       progress.add_count(batch.link_count);
     }
   };
   std::vector<std::future<void>> workers(connection_count);
-  const absl::Cleanup stop_workers = [&] { scheduler.cancel_batches(); };
+  const absl::Cleanup stop_workers = [&] {
+    scheduler.cancel_batches();
+    repeater.stop_repeating();
+  };
   for (std::future<void>& worker : workers) worker = std::async(std::launch::async, run_worker);
   for (std::future<void>& worker : workers) {
     while (worker.wait_for(route_refresh_interval) == std::future_status::timeout) {

@@ -210,12 +210,8 @@ void BulkLeader::receive_write(const kv::Request& request) {
   state_.shard.propose_command(request.payload, &request.responder);
 }
 
+// Only apply checks the fence, because a deposed leader can lack the current one.
 void BulkLeader::receive_rows(const kv::Request& request) {
-  const auto command = parse_bulk_message<RowsCommand>(request.payload);
-  if (const absl::Status status = state_.bulk.check_fence(command.type, command.fence);
-      !status.ok()) {
-    return state_.shard.send_error(request.responder, status);
-  }
   CoreScheduler& scheduler = context_.reactor.get_scheduler();
   if (!scheduler.has_interactive_load()) {
     state_.shard.propose_command(request.payload, &request.responder);
@@ -225,7 +221,7 @@ void BulkLeader::receive_rows(const kv::Request& request) {
   const double backlog = std::max(scheduler.get_backlog(WorkClass::Rewrite),
                                   scheduler.get_backlog(WorkClass::Checkpoint));
   const auto interval = row_pacer_.reserve_interval(
-      command.batch.size(), scheduler.get_cpu_share(WorkClass::Bulk, now), backlog, now);
+      request.payload.size(), scheduler.get_cpu_share(WorkClass::Bulk, now), backlog, now);
   if (interval) {
     spawn_task(propose_paced_rows(std::string(request.payload), request.responder, *interval));
     return;

@@ -266,6 +266,16 @@ TEST_F(BulkLoadTest, RefusesRowsOutsideTheLoadingState) {
   EXPECT_EQ(count_rows(), 0);
 }
 
+TEST_F(BulkLoadTest, DeposedLeaderWithoutTheFenceGivesNoFinalError) {
+  const Key key = get_edge_key(make_edge(1, 2), 3, SectionKind::Forward);
+  split_shard(Section::from_key(key.view()).get_sibling(SectionKind::Index).get_start_key());
+  const std::string old_state(find_shard(key.view()).machine->save_state());
+  start_loading();
+  replace_leader(find_shard(key.view()), old_state);
+  find_shard(key.view()).is_log_paused = true;
+  EXPECT_TRUE(absl::IsUnknown(load_edges({{1, 2, 3}})));
+}
+
 TEST_F(BulkLoadTest, IsRefusedWhileChangesAreRecorded) {
   TestShard& shard = find_shard(get_run_record_key());
   dynamic_cast<GraphStateMachine&>(*shard.machine)
