@@ -9,7 +9,7 @@ import pytest
 from file_faults import FileFaults
 from harness import Cluster, Node, execute_pipeline, run_hivegraph, run_program, wait_until
 from known_issues import detect_known_issue, expect_known_issue
-from store_files import find_data_files, overwrite_bytes, wait_until_stored
+from store_files import find_data_files, wait_until_stored
 from test_unreadable_data_files import SELECTED_VALUE, VALUES, check_values
 
 CreateCluster = Callable[..., Cluster]
@@ -77,7 +77,9 @@ def fail_first_start(node: Node, pattern: str) -> FileFaults:
     path = node.data_directory / sector[0]
     if pattern in MIRRORED_FILES:
         path = path.with_suffix("")
-        overwrite_bytes(path.with_suffix(".copy"), 0)  # An intact copy would cover the sector.
+        # The rule names one inode, and a readable copy would cover the sector.
+        path.with_suffix(".copy").unlink()
+        path.with_suffix(".copy").hardlink_to(path)
     faults.fail_sector(path, offset=-1 if pattern in MIRRORED_FILES else sector[1])
     faults.launch_node()
     assert node.process.wait(timeout=60) == 1

@@ -1,5 +1,6 @@
 """Damage to one copy of a manifest or of the layout, which the other copy should cover."""
 
+import os
 import secrets
 import time
 from collections.abc import Callable
@@ -71,15 +72,16 @@ def test_node_starts_from_the_second_copy_if_the_first_is_unreadable(
 
 @for_each_file
 @pytest.mark.parametrize("copy_index", [0, 1])
-@pytest.mark.parametrize("is_deleted", [False, True])
-def test_node_starts_beside_an_empty_or_missing_copy(
-    node: Node, find_file: FileFinder, copy_index: int, is_deleted: bool
+@pytest.mark.parametrize("size_bytes", [20, 0, None])
+def test_node_starts_beside_a_truncated_or_missing_copy(
+    node: Node, find_file: FileFinder, copy_index: int, size_bytes: int | None
 ) -> None:
     path = list_copies(find_file(node))[copy_index]
-    if is_deleted:
+    if size_bytes is None:
         path.unlink()
     else:
-        path.write_bytes(b"")
+        assert path.stat().st_size > size_bytes
+        os.truncate(path, size_bytes)
     node.start()
     assert "store is unusable" not in node.read_log()
     check_edges(node)

@@ -3,6 +3,7 @@
 import gzip
 import itertools
 import json
+import re
 import subprocess
 import threading
 import time
@@ -12,7 +13,7 @@ from pathlib import Path
 
 import pytest
 from client_proxy import hide_nodes, start_proxy
-from edge_files import export_edges, format_edges
+from edge_files import export_edges, format_edges, import_edges, parse_export
 from harness import (
     BINARY_PATH,
     HOST,
@@ -99,6 +100,35 @@ def test_unwritable_output_fails_the_subcommand(shared_cluster, arguments):
         result = subprocess.run(command, stdout=output, stderr=subprocess.PIPE, timeout=180)
     assert result.returncode == 1
     assert b"cannot write standard output" in result.stderr
+
+
+@pytest.mark.parametrize("subcommand", ["export", "backup"])
+def test_scan_shortens_pages_that_fail(
+    start_cluster: Callable[..., Cluster], tmp_path: Path, subcommand: str
+) -> None:
+    cluster = start_cluster(1, replica_count=1)
+    edges = {(1, target): (target, b"") for target in range(1, 41)}
+    import_edges(cluster, "follow", edges)
+    dropped_requests = []
+
+    def drop_long_page(data: bytes) -> bool:
+        limits = re.findall(rb"EDGE\.PAGE.*?LIMIT\r\n\$\d+\r\n(\d+)", data, re.DOTALL)
+        if any(int(limit) > 10 for limit in limits):
+            dropped_requests.append(data)
+            return False
+        return True
+
+    with start_proxy(cluster.nodes[0].port, drop_long_page, hide_nodes) as port:
+        address = f"--address={HOST}:{port}"
+        if subcommand == "export":
+            scanned_edges = parse_export(run_hivegraph("export", "-", "--type=follow", address).stdout)
+        else:
+            run_hivegraph("backup", tmp_path / "backup", address)
+            restored_cluster = start_cluster(1, replica_count=1)
+            restored_cluster.run("restore", tmp_path / "backup")
+            scanned_edges = export_edges(restored_cluster, "follow")
+    assert dropped_requests
+    assert scanned_edges == edges
 
 
 def test_backup_ends_while_greater_keys_are_appended(start_cluster, tmp_path):

@@ -218,6 +218,22 @@ TEST_F(SlowNodeTest, RefusalsEndWithTheirCauseDespiteRandomStalls) {
   EXPECT_EQ(results_.refused_count + results_.failed_count, 0);
 }
 
+// The stalls raise the usual request age, and so postpone refusals until begun writes block every
+// connection.
+TEST_F(SlowNodeTest, KnownIssueGrowingQueueCausesNoRefusalAfterRandomStalls) {
+  send_commands_with_stalls(15s);
+  for (Duration delay = 50ms; delay <= 600ms; delay += 25ms) {
+    delay_last_node(delay);
+    send_commands(100ms);
+  }
+  send_commands(5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(results_.refused_count, 0), "refused_count");
+  delay_last_node(15ms);
+  send_commands_with_stalls(8s);
+  send_commands_with_stalls(20s);
+  EXPECT_EQ(results_.refused_count + results_.failed_count, 0);
+}
+
 TEST_F(SlowNodeTest, ConstantDelayCausesNoRefusal) {
   delay_last_node(200ms);
   send_commands(5s);

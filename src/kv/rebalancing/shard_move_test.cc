@@ -205,6 +205,22 @@ class SlowCatchUpTest : public NodeStoreTest {
     return max_latency;
   }
 
+  // Returns whether the leader's disk reaches its reserve within 200 s, from 64 MiB above it.
+  bool write_until_disk_reserve() {
+    // Below this, the node answers FULL.
+    const uint64_t reserve_bytes =
+        compute_disk_reserve_bytes(options_, 0, simulation::SimulatedDisk::capacity_bytes);
+    const uint64_t initial_free_bytes = reserve_bytes + (64 * mebibyte);
+    uint64_t free_bytes = initial_free_bytes;
+    for (int second = 0; second < 200 && free_bytes >= reserve_bytes; ++second) {
+      // The simulated disk does not derive its free space from its files.
+      machines_[0]->disk.set_free_bytes(free_bytes);
+      write_continuously(1s, /*value_size_bytes=*/24 * kibibyte);
+      free_bytes = initial_free_bytes - get_statistics(0).retained_log_size_bytes;
+    }
+    return free_bytes < reserve_bytes;
+  }
+
   // Node 2 then receives fewer chunks than the writes fill, however they are paced.
   void slow_down_receiver() {
     simulation_.get_network().set_link_delay(get_host(0), get_host(2), {450ms, 450ms});
@@ -234,21 +250,15 @@ TEST_F(SlowCatchUpTest, TransferOvertakesWritesAtTenTimesItsRateLimit) {
   EXPECT_EQ(get_statistics(2).installed_snapshot_count, 0U);
 }
 
+TEST_F(SlowCatchUpTest, TransferKeepsTheLeaderOutOfItsDiskReserve) {
+  EXPECT_FALSE(write_until_disk_reserve());
+}
+
 // Expected failure: see journal/catch-up-beside-full-disks.md.
 TEST_F(SlowCatchUpTest, KnownIssueSlowReceiverTakesTheLeaderIntoItsDiskReserve) {
   slow_down_receiver();
-  // Below this, the node answers FULL.
-  const uint64_t reserve_bytes =
-      compute_disk_reserve_bytes(options_, 0, simulation::SimulatedDisk::capacity_bytes);
-  const uint64_t initial_free_bytes = reserve_bytes + (64 * mebibyte);
-  uint64_t free_bytes = initial_free_bytes;
-  for (int second = 0; second < 200 && free_bytes >= reserve_bytes; ++second) {
-    // The simulated disk does not derive its free space from its files.
-    machines_[0]->disk.set_free_bytes(free_bytes);
-    write_continuously(1s, /*value_size_bytes=*/24 * kibibyte);
-    free_bytes = initial_free_bytes - get_statistics(0).retained_log_size_bytes;
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(free_bytes, reserve_bytes), "reserve_bytes");
+  const bool has_reached_reserve = write_until_disk_reserve();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_reached_reserve), "has_reached_reserve");
 }
 
 TEST_F(SlowCatchUpTest, ReleasesTransferredEntriesWhenLeaderDiskIsNearlyFull) {
