@@ -23,7 +23,7 @@ builds the indexes. [bulk-loading.md](../docs/bulk-loading.md) has the protocol.
 
 `generate --load --bulk --deployment`, on tmpfs, with all nodes and clients on two cores of a machine whose other cores were
 saturated, and without the compiler profile. Nodes had one reactor and 400 MiB. CPU time is that of the processes. Each row is
-**one run**, and such runs differ by about 15%. None is from a quiet machine.
+**one run**, and such runs differ by about 15%. None is from an idle machine.
 
 | Version | Nodes, clients, edges | Server µs per edge | Client | Edges per CPU second | Rewrites |
 |---|---|--:|--:|--:|--:|

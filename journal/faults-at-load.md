@@ -44,7 +44,7 @@ These rows differ in more than the layout, so they do not isolate its gain. It d
 ## Cold leaders on a slow disk
 
 Separate machines had served 17,700 reads a second at 3.9 ms. To model them, a variant of `benchmarks/slow_reads.cc` gave every node's
-reactor 2,500 reads a second, 1 ms of latency and 83 MB/s. A domain was killed at 12,500 operations/s per core, the user's rate.
+reactor 2,500 reads a second, 1 ms of latency and 83 MB/s. A domain was killed at 12,500 operations/s per core, the target's rate.
 
 The misses filled the disk's queue with 300 loads, or 120 ms. Each read of an opening or of the prefetch waited behind them, and the
 prefetch read no page until every slice was open. Reading the new leaders' pages sequentially takes only 0.6 s.
@@ -57,7 +57,7 @@ prefetch read no page until every slice was open. Reading the new leaders' pages
 | A window that shrinks while loads take over 16 ms, and the prefetch waits for openings | 131,900 | 6 |
 | **Four loads for 2 s after the disk has shown saturation, and queued loads take prefetched pages** | 1,500; 12,600; 0 | 2; 4; 3 |
 
-The window settled at 40 loads, which still took half of the disk. A fixed limit would harm a fast disk: for the user's 40B edges, the
+The window settled at 40 loads, which still took half of the disk. A fixed limit would harm a fast disk: for the target's 40B edges, the
 prefetch takes about 10 s and itself delays loads by about 8 ms, so 8 loads would serve a quarter of the misses that the disk could.
 Saturation is therefore a load that took 40 ms behind at least 64 others. That case was reasoned, not measured. Those others must also
 have ended in at least 10 different milliseconds, because a stall of the reactor would otherwise count.

@@ -108,7 +108,7 @@ four machines had.
 
 ## Not measured
 
-- No event ran on six nodes of two cores of a quiet machine: the load of the graph failed in both attempts.
+- No event ran on six nodes of two cores of an idle machine: the load of the graph failed in both attempts.
 - Scans of cold lists were no part of an overload.
 - Windows double while the usual age is over 25 ms and the reactor is under 90% busy. A build with doubled windows had a p50 of 176 ms without a
   zone, in one run on the 24 machines, against 195 to 248 ms for three others. The rule was not measured by itself.

@@ -13,7 +13,7 @@ The slice store was [weaker than the earlier engines](slice-store-regressions.md
 The two renames are not atomic together. The first file is written and read first, so the second can be older only while a write has not returned.
 Nothing is released before that, and the files of both manifests stay, so either is valid.
 
-## A find on the side
+## An unrelated bug
 
 The extra syncs shifted the simulated clock, and a test of two suspensions in a row failed. The detector lost a jump of the wall clock that came between
 its last check and the decision of an earlier jump. The test had passed by its phase. It now runs at ten phases.
