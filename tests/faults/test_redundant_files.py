@@ -155,3 +155,19 @@ def test_transient_read_error_in_both_copies_keeps_store(node: Node, find_file: 
     node.start()
     assert "store is unusable" not in node.read_log()
     check_edges(node)
+
+
+@for_each_file
+@pytest.mark.parametrize("copy_index", [0, 1])
+def test_transient_read_error_beside_a_damaged_copy_keeps_store(
+    node: Node, find_file: FileFinder, copy_index: int
+) -> None:
+    damage_copy(find_file(node), 1 - copy_index)
+    faults = FileFaults(node)
+    faults.fail_sector(list_copies(find_file(node))[copy_index], offset=-1)
+    faults.launch_node()
+    assert node.process.wait(timeout=60) == 1
+    faults.clear_rule()
+    node.start()
+    assert "store is unusable" not in node.read_log()
+    check_edges(node)

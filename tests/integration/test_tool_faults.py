@@ -121,7 +121,9 @@ def test_scan_shortens_pages_that_fail(
     with start_proxy(cluster.nodes[0].port, drop_long_page, hide_nodes) as port:
         address = f"--address={HOST}:{port}"
         if subcommand == "export":
-            scanned_edges = parse_export(run_hivegraph("export", "-", "--type=follow", address).stdout)
+            scanned_edges = parse_export(
+                run_hivegraph("export", "-", "--type=follow", address).stdout
+            )
         else:
             run_hivegraph("backup", tmp_path / "backup", address)
             restored_cluster = start_cluster(1, replica_count=1)
