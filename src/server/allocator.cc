@@ -26,7 +26,9 @@ constexpr Duration max_purge_interval = 10s;
 constexpr ssize_t unlimited_decay_ms = -1;
 constexpr size_t purge_step_bytes = 256 * kibibyte;
 constexpr uint64_t purge_step_work_ns = 20'000;
-constexpr Duration idle_release_interval = 2s;
+constexpr Duration huge_page_release_interval = 2s;
+constexpr int idle_release_round_count = 2;
+constexpr int busy_release_round_count = 15;
 constexpr size_t memory_per_huge_heap_byte = 4;
 constexpr size_t min_huge_heap_bytes = 24 * mebibyte;
 constexpr size_t max_huge_heap_bytes = 256 * mebibyte;
@@ -99,13 +101,15 @@ struct ReactorArena {
   unsigned index = 0;
 };
 
-// Touching a new huge page can stall a reactor for milliseconds, so a busy node keeps its own.
-Task<> release_idle_arenas(Reactor& reactor, std::vector<ReactorArena*> arenas) {
+// Touching a new huge page can stall a reactor for milliseconds, so a busy node waits longer.
+Task<> release_huge_pages_periodically(Reactor& reactor, std::vector<ReactorArena*> arenas) {
   while (true) {
     const Duration start_cpu_time = get_process_cpu_time();
-    co_await sleep_for(reactor, idle_release_interval);
-    if (was_busy_since(start_cpu_time, idle_release_interval)) continue;
-    for (ReactorArena* arena : arenas) arena->extents.release_unused_pages();
+    co_await sleep_for(reactor, huge_page_release_interval);
+    const int round_count = was_busy_since(start_cpu_time, huge_page_release_interval)
+                                ? busy_release_round_count
+                                : idle_release_round_count;
+    for (ReactorArena* arena : arenas) arena->extents.release_unused_pages(round_count);
   }
 }
 
@@ -181,7 +185,7 @@ void assign_reactor_arenas(Runtime& runtime, size_t memory_mib) {
       set_allocator_option("thread.arena", arena_index);
     });
   }
-  spawn_task(release_idle_arenas(runtime.get_reactor(0), arenas));
+  spawn_task(release_huge_pages_periodically(runtime.get_reactor(0), arenas));
 }
 
 void start_page_release(Runtime& runtime, size_t memory_mib) {

@@ -46,18 +46,20 @@ void HugePageExtents::set_committed(const char* start, size_t size_bytes, bool i
     const size_t part_bytes = std::min(size_bytes, huge_page_bytes - (offset % huge_page_bytes));
     HugePage& page = pages_[offset / huge_page_bytes];
     page.committed_bytes += is_committed ? part_bytes : -part_bytes;
-    page.remaining_round_count = 2;
+    page.unused_round_count = 0;
+    page.is_resident = true;
     offset += part_bytes;
     size_bytes -= part_bytes;
   }
 }
 
-void HugePageExtents::release_unused_pages() {
+void HugePageExtents::release_unused_pages(int min_round_count) {
   for (size_t index = 0; index < pages_.size(); ++index) {
     const std::lock_guard lock(mutex_);
     HugePage& page = pages_[index];
-    if (page.committed_bytes == 0 && page.remaining_round_count > 0 &&
-        --page.remaining_round_count == 0) {
+    if (page.committed_bytes == 0 && page.is_resident &&
+        ++page.unused_round_count >= min_round_count) {
+      page.is_resident = false;
       madvise(region_.data() + (index * huge_page_bytes), huge_page_bytes, MADV_DONTNEED);
     }
   }

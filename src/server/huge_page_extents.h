@@ -23,14 +23,15 @@ class HugePageExtents : private extent_hooks_t {
   HugePageExtents(size_t region_bytes, const extent_hooks_t& outer_hooks);
 
   extent_hooks_t* get_hooks() { return this; }
-  // Returns each huge page to the kernel that has been wholly unused since the previous call.
-  void release_unused_pages();
+  // Returns each huge page to the kernel that has been wholly unused during the last
+  // `min_round_count` calls, this one included.
+  void release_unused_pages(int min_round_count);
 
  private:
   struct HugePage {
     size_t committed_bytes = 0;
-    // The calls of release_unused_pages() that must still find it unused. Zero if it is released.
-    int remaining_round_count = 0;
+    int unused_round_count = 0;  // The calls of release_unused_pages() since its last use.
+    bool is_resident = false;
   };
 
   static HugePageExtents& get_owner(extent_hooks_t* hooks) {

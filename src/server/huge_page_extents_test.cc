@@ -52,17 +52,17 @@ TEST_F(HugePageExtentsTest, OnlyHugePagesThatStayWhollyUnusedAreReleased) {
   char* const last_huge_page = start + (2 * huge_page_bytes);
   fill_extent(start, 3 * huge_page_bytes);
   ASSERT_TRUE(try_decommit_extent(start + page_bytes, (3 * huge_page_bytes) - page_bytes));
-  extents.release_unused_pages();
+  extents.release_unused_pages(/*min_round_count=*/2);
   EXPECT_EQ(start[huge_page_bytes], 'x');
   fill_extent(last_huge_page, page_bytes);
   ASSERT_TRUE(try_decommit_extent(last_huge_page, page_bytes));
 
-  extents.release_unused_pages();
+  extents.release_unused_pages(/*min_round_count=*/2);
   EXPECT_EQ(start[0], 'x');
   EXPECT_EQ(start[page_bytes], 'x');
   EXPECT_EQ(start[huge_page_bytes], 0);
   EXPECT_EQ(last_huge_page[0], 'x');
-  extents.release_unused_pages();
+  extents.release_unused_pages(/*min_round_count=*/2);
   EXPECT_EQ(start[0], 'x');
   EXPECT_EQ(last_huge_page[0], 0);
 }
