@@ -58,3 +58,75 @@ An entry thus costs its three replicas about 24,000 instructions apart from appl
 
 An operation touches about 7 KB, so L2 turns over in each iteration, and no shard's state survives to its next visit. About 200 lines
 at 10 ns are 2 µs, and the instructions about as much. One miss that overlaps with nothing is 2.5% of an operation.
+
+## Changes
+
+"Interleaved" is the ratio of CPU time per operation in the comparison above. Later controls with identical programs differed by up to 5%, so
+small gains are read from their functions' shares of a profile.
+
+| Change | Gain | How it was measured |
+|---|---|---|
+| [Packed reads and bisected delta lists](packed-reads.md) | 1 to 4% | Interleaved: 0.989, 0.961 |
+| [The reactors' heaps in huge pages](reactor-heap.md) | Up to 10% | Interleaved, with other sizes of the region |
+| Free pages stay for 8 ms for each MiB of the node, instead of 0.5 ms | 2% | Faults, purges and commits fell from 2.4 to 0.4% of the profile, and faults from 59,600 to 18,900 |
+| The next five rows together, with prefetches in a pipeline | 2% | Interleaved: 0.978 |
+| The reactor's cached time needs no virtual call | 0.7% | Its function left the profile |
+| The router prefetches up to four objects of a callback, at their sizes, and holds a write's step inline | 0.7% | The two stalls of a write's replies left the profile |
+| A page's state at the entry node has two cache lines; Raft groups are prefetched 32 at a time, with their log slots | Not separated | |
+| Checksums with AVX2 | 0 to 0.3% | 1.1% of the profile before, and 0.8 to 1.0% after. They wait for memory. |
+| The split policy samples a quarter as many insertions | Under 0.5% | It had 0.6%, and left the list of callers above 0.5% |
+| A burst that requests the first line of each page precedes the pipeline | Up to 1.5% | `find_pages()` and the pipeline fell from 4.9 to 3.4% |
+| The same for the state of replies | 0.7% | From 1.6 to 0.9% |
+| Lengths of one or two digits are parsed without a loop | 0.3% | From 1.1 to 0.8% |
+| Links are formatted in batches without AVX-512 | About 1% on such processors | ns for each link: 12.8 to 9.4, and 27.8 to 13.8 with times. Short IDs without times rose from 6.9 to 9.3. |
+| Consecutive varints are read from a local position | Not measured | |
+| Slices of small rows collect 1.5 times the deltas | About 0.5%, and 130 bytes for each write | Rewrites and their I/O fell from 5.2 to 4.2%, and reads rose by 0.5, with a ratio of 1.45 |
+
+## Result
+
+An otherwise idle 32-vCPU AMD EPYC virtual machine without AVX-512 ran the deployment benchmark at size 0.5, without the compiler profile. Each version
+loaded its own store in bulk, which gave 171 replicas per reactor. They then alternated three times, with a restart, 10 s of warm-up and 20 s of saturation.
+No request failed and no answer was wrong. Steal time was 0.8% in the last run of the new version, and otherwise under 0.02%.
+
+| | `a360ed85` | With these changes |
+|---|---|---|
+| Saturation per core | 90,100; 94,035; 102,403 | 119,714; 111,740; 109,054 |
+| CPU µs per operation | 10.7; 10.3; 9.5 | 8.1; 8.7; 8.9 |
+| Loads per operation | 0.0003 to 0.0004 | 0.0004 to 0.0007 |
+| Bytes written per write and replica | 588; 591; 671 | 474; 462; 513 |
+| Disk ratio in the run | 1.27; 1.32; 1.42 | 1.32; 1.37; 1.49 |
+| Peak memory, relative to the limit | 0.83 to 0.86 | 0.94 to 0.95 |
+
+**Saturation rose 1.19 times by the medians, and 1.33, 1.19 and 1.06 times by pairs.** `36f6e7a` did not run. With the earlier 1.56, that suggests about 1.85, so
+these changes alone miss both the factor of 2 and the 8 µs.
+
+One further run at 70,000 per core wrote 563 bytes per write and replica. Its steal time was 7.6%, so its latency means nothing. The disk ratio rose with each
+restart in both versions, to 1.52 in that run, which exceeds the target of 1.4. The cause was not examined. The larger deltas account for about 0.05.
+
+These two comparisons ran on the busy machine, against `8b0d120`, and include other changes of the same period:
+
+| | Before | After |
+|---|---|---|
+| Saturation with 500 replicas per reactor, relative to 8; 6M edges | 73%, in one run | 82 and 82%, which misses 85% |
+| 1,500 pooled connections, CPU µs per operation, interleaved | 32.0; 32.4; 32.1 | 29.0; 30.6; 29.4 |
+
+## What failed
+
+- **A pipeline of prefetches alone stalled as much as the burst had,** 150 ns for each page. A prefetch that misses the TLB blocks retirement, and
+  the next one was 1,500 instructions away. The burst had at least overlapped the page walks.
+- **Prefetching a request's state when its reply arrives** was too early. The rest of the iteration evicted it again.
+- **Removing instructions gained less than their share,** because they had run during misses.
+- **Larger Raft entries are no way out at saturation.** The requests in flight fix the latency, and a write's two commits already fill it.
+  That is an argument from the stages, and was not tried.
+- **Raising `delta_ratio` itself** also raised the budgets of large rows and tiny slices, which two tests bound.
+
+## What stands in the way
+
+| Part | Share of the last profiles | What would remove it |
+|---|---|---|
+| Sends and receives | 14% with two peers, and 17% with seven | Fewer hops. With seven peers there were 0.115 sends to peers for each operation. |
+| Raft's work for each entry | About 11% | Groups that hold several ranges ([cheap-raft-groups.md](cheap-raft-groups.md)) |
+| Finding and reading a page | About 13% | Fewer lines: a directory that can be interpolated, and one array for fences, cache slots and deltas |
+| Tracing's own functions | 1.7% | Nothing here changed them, and the target of 2% was not measured again. |
+
+Single instructions with over 0.1% of the samples now sum to 9%, down from 15%. The rest has no term that a local change would remove.

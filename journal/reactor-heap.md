@@ -29,8 +29,10 @@ a later commit zeroes them. That replaces a system call and a fault for each 4 K
 
 - **The bound.** At most the region is resident but unused. The memory controller sees the resident size, so the page cache gives way, and it
   can shrink by about as much as the regions can hold. Nodes under 384 MiB have no region.
-- **Returning it.** A huge page that has been wholly unused for 2 to 4 s returns to the kernel, but only while the process uses under a tenth of a core.
-  The first touch of a huge page can stall for 8 to 30 ms on a host that reclaims free memory, so a busy node must not repeat that.
+- **Returning it.** A huge page that has been wholly unused for 30 s returns to the kernel, or after 2 to 4 s while the process uses under a tenth of a core.
+  The first touch of a huge page can stall for 8 to 30 ms on a host that reclaims free memory, so a busy node must not repeat that often.
+- **The price is cache.** The deployment benchmark's peak memory rose from 0.83 to 0.94 of the limit. In a test of 384 MiB with a full cache, the cache had 89 and 177 MiB right after
+  a burst of large writes, against 247 MiB at `8b0d120`. That was before the release on a busy node, and includes other changes. Workloads beyond memory were not measured.
 
 ## What failed
 
