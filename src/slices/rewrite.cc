@@ -79,12 +79,13 @@ class Rewrite {
   Task<absl::Status> handle_error(absl::Status status);
 
  private:
-  bool is_current() const {
+  // Once false, it stays false: the outputs then lack rows, although a merge can rejoin the inputs.
+  bool is_current() {
     // A split between two inputs retires neither.
-    return std::ranges::all_of(inputs_, [&](const auto& slice) {
-      return !slice->is_retired() && slice->shard == inputs_[0]->shard &&
-             !slice->shard->is_damaged();
+    is_abandoned_ |= std::ranges::any_of(inputs_, [&](const auto& slice) {
+      return slice->is_retired() || slice->shard != inputs_[0]->shard || slice->shard->is_damaged();
     });
+    return !is_abandoned_;
   }
   template <typename Job>
   auto run_io(Job job) {
@@ -109,6 +110,7 @@ class Rewrite {
   const MonotonicTime start_time_ = core_.reactor.get_time();
   SliceList outputs_;
   std::optional<size_t> unreadable_input_index_;
+  bool is_abandoned_ = false;
 };
 
 Task<absl::Status> Rewrite::run_rewrite() {
