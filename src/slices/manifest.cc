@@ -239,20 +239,23 @@ absl::StatusOr<size_t> write_mirrored_file(FileSystem& file_system, const std::s
   return 2 * copy.size();
 }
 
-absl::StatusOr<std::string> read_mirrored_file(FileSystem& file_system, const std::string& path) {
+absl::StatusOr<std::string> read_mirrored_file(FileSystem& file_system, const std::string& path,
+                                               std::vector<std::string>* skipped_paths) {
   const auto read_file = [&](const std::string& copy_path) {
     return storage::repeat_on_data_loss([&] { return read_copy(file_system, copy_path); });
   };
   auto first_copy = read_file(path);
   if (first_copy.ok() || absl::IsFailedPrecondition(first_copy.status())) return first_copy;
   auto second_copy = read_file(get_second_copy_path(path));
-  if (second_copy.ok()) log_warning("using the second copy: {}", first_copy.status().ToString());
+  if (second_copy.ok()) {
+    log_warning("using the second copy: {}", first_copy.status().ToString());
+    if (skipped_paths != nullptr) skipped_paths->push_back(path);
+    return second_copy;
+  }
   // A failed read of either copy proves nothing about it, so it outranks the loss of the other.
   const bool is_first_lost =
       absl::IsDataLoss(first_copy.status()) || absl::IsNotFound(first_copy.status());
-  return second_copy.ok() || (is_first_lost && !absl::IsNotFound(second_copy.status()))
-             ? second_copy
-             : first_copy;
+  return is_first_lost && !absl::IsNotFound(second_copy.status()) ? second_copy : first_copy;
 }
 
 }  // namespace hivegraph::slices

@@ -47,7 +47,8 @@ inline absl::StatusOr<size_t> write_mirrored_file(FileSystem& file_system, const
   return write_mirrored_file(file_system, path, absl::Cord(std::move(content)));
 }
 // Returns DataLoss if neither copy is intact, NotFound if both are missing, and FailedPrecondition
-// for an unknown version.
-absl::StatusOr<std::string> read_mirrored_file(FileSystem& file_system, const std::string& path);
+// for an unknown version. If it returns the second copy, it appends `path` to `skipped_paths`.
+absl::StatusOr<std::string> read_mirrored_file(FileSystem& file_system, const std::string& path,
+                                               std::vector<std::string>* skipped_paths = nullptr);
 
 }  // namespace hivegraph::slices

@@ -129,12 +129,16 @@ absl::Status SliceDirectory::recover_manifests() {
   RETURN_IF_ERROR(file_system_.create_directories(options_.path));
   ASSIGN_OR_RETURN(const std::vector<std::string> names,
                    file_system_.list_directory(options_.path));
+  std::vector<std::string> skipped_paths;
   if (contains(names, layout_name) || contains(names, get_second_copy_path(layout_name))) {
-    RETURN_IF_ERROR(read_manifests(names));
+    RETURN_IF_ERROR(read_manifests(names, skipped_paths));
   } else if (std::ranges::any_of(names, is_stored_name)) {
     return absl::DataLossError(fmt::format("'{}' is missing", join_path(layout_name)));
   }
   RETURN_IF_ERROR(check_commit_record());
+  // A first copy that could not be read can be newer than the second. If this start fails, the next
+  // could read it, and would lack the files that this one deletes or replaces.
+  for (const std::string& path : skipped_paths) RETURN_IF_ERROR(file_system_.remove_path(path));
   // The layout is durable before any other file exists, so its absence beside them is always
   // damage. A crashed process can have left the first one visible but not durable.
   if (generation_ == 0) {
@@ -159,9 +163,10 @@ absl::Status SliceDirectory::write_layout() {
   return write_mirrored_file(file_system_, join_path(layout_name), encode(layout)).status();
 }
 
-absl::Status SliceDirectory::read_manifests(std::span<const std::string> names) {
+absl::Status SliceDirectory::read_manifests(std::span<const std::string> names,
+                                            std::vector<std::string>& skipped_paths) {
   ASSIGN_OR_RETURN(const std::string layout_bytes,
-                   read_mirrored_file(file_system_, join_path(layout_name)));
+                   read_mirrored_file(file_system_, join_path(layout_name), &skipped_paths));
   ASSIGN_OR_RETURN(const Layout layout, decode<Layout>(layout_bytes));
   generation_ = layout.generation;
   absl::flat_hash_map<uint64_t, std::shared_ptr<const StoredFile>> files;
@@ -171,7 +176,8 @@ absl::Status SliceDirectory::read_manifests(std::span<const std::string> names) 
     return shared_file;
   };
   for (size_t index = 0; index < layout.reactor_count; ++index) {
-    const auto bytes = read_mirrored_file(file_system_, join_path(get_manifest_name(index)));
+    const auto bytes =
+        read_mirrored_file(file_system_, join_path(get_manifest_name(index)), &skipped_paths);
     RETURN_IF_ERROR(convert_absence_to_loss(bytes.status()));
     ASSIGN_OR_RETURN(Manifest manifest, decode_manifest(*bytes, share_file));
     for (ShardImage& shard : manifest.shards) {
@@ -246,7 +252,7 @@ void SliceDirectory::mark_shards_without_files(std::span<const std::string> name
   }
 }
 
-// No manifest has ever referred to these, so they can go first and make room for the new manifests.
+// No remaining manifest refers to these, so they can go first and make room for the new manifests.
 absl::Status SliceDirectory::delete_unwritten_files(std::span<const std::string> names) {
   const uint64_t first_unwritten_id = next_file_id_;
   for (const std::string& name : names) {

@@ -116,7 +116,8 @@ class SliceDirectory {
   SliceDirectory(Runtime& runtime, std::string path, Executor& executor);
 
   absl::Status recover_manifests();
-  absl::Status read_manifests(std::span<const std::string> names);
+  absl::Status read_manifests(std::span<const std::string> names,
+                              std::vector<std::string>& skipped_paths);
   absl::Status salvage_manifests(std::span<const std::string> names);
   absl::Status check_commit_record() const;
   absl::Status redistribute_shards();
