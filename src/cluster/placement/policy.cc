@@ -18,6 +18,8 @@ constexpr double gain_resolution = 8;
 
 // Nodes whose numbers of sub-partitions differ by less than this fraction hold similar data.
 constexpr double spread_total_tolerance = 0.1;
+// Several nodes can each give one target a leader at once.
+constexpr double min_spread_leader_difference = 4;
 
 // A reactor needs more than one hashed shard for their leaders to be spread evenly.
 bool is_too_wide(double share, size_t cluster_reactor_count) {
@@ -44,6 +46,7 @@ class Planner {
     apply_rule(&Planner::plan_move_from_low_disk);
     if (input_.is_balancing_enabled) apply_rule(&Planner::plan_split);
     apply_rule(&Planner::plan_leader_transfer);
+    plan_spread_leader_transfer();
     if (input_.is_balancing_enabled && !is_repair_pending()) {
       apply_rule(&Planner::plan_replica_move);
     }
@@ -191,6 +194,37 @@ class Planner {
     return best;
   }
 
+  // A node that leads one sub-partition of each of many hubs is balanced in every group, even
+  // beside a node that leads none. No reservation checks the totals, so a plan has one such action.
+  void plan_spread_leader_transfer() {
+    if (input_.shards.empty() || get_node(input_.self).load.is_slow) return;
+    for (const auto& [id, node] : input_.nodes) {
+      for (const auto& [name, group] : node.load.groups) {
+        if (is_spread_group(name)) spread_leader_counts_[id] += group.leaders[0];
+      }
+    }
+    apply_rule(&Planner::choose_spread_leader_transfer);
+  }
+
+  Decision choose_spread_leader_transfer(const PlacementShard& shard, const Voters& voters) {
+    if (spread_leader_counts_.empty() || !is_spread_group(shard.weight.group)) return std::nullopt;
+    const double own_count = spread_leader_counts_[input_.self];
+    const double max_target_count =
+        own_count - std::max(min_spread_leader_difference, spread_total_tolerance * own_count);
+    Voters targets = voters;
+    std::erase_if(targets, [&](NodeId id) {
+      return !can_take_leader(id) || spread_leader_counts_[id] > max_target_count ||
+             get_group(id, shard).leaders[0] + shard.weight.get_leader_weight() >
+                 get_group(input_.self, shard).leaders[0];
+    });
+    if (targets.empty()) return std::nullopt;
+    const NodeId target =
+        std::ranges::min(targets, {}, [&](NodeId id) { return spread_leader_counts_[id]; });
+    spread_leader_counts_.clear();
+    return PlacementAction{
+        .kind = ActionKind::BalanceSpreadLeaders, .source = input_.self, .target = target};
+  }
+
   // Transfers with a positive gain can stop short of the exact balance of the initial layout. The
   // result depends only on the voters' loads, so the next leader reaches the same one.
   bool prefers_first_voter(const PlacementShard& shard, const Voters& voters) {
@@ -301,8 +335,9 @@ class Planner {
   std::vector<size_t> pending_indexes_;  // Of the shards without an action.
   absl::btree_set<NodeId> lagging_nodes_;
   double leader_cost_ = 0;  // Of the shards that no planned evacuation takes away.
-  absl::btree_map<NodeId, double> evacuated_costs_;  // By target.
-  absl::btree_map<NodeId, double> spread_totals_;    // Caches count_spread_replicas().
+  absl::btree_map<NodeId, double> evacuated_costs_;       // By target.
+  absl::btree_map<NodeId, double> spread_totals_;         // Caches count_spread_replicas().
+  absl::btree_map<NodeId, double> spread_leader_counts_;  // Empty once they have caused an action.
   PlacementPlan plan_;
 };
 

@@ -51,7 +51,8 @@ enum class ActionKind : uint8_t {
   BalanceReplica,
   RestoreLeader,  // To the first voter.
   BalanceLeader,
-  EvacuateLeader,  // From a slow node.
+  BalanceSpreadLeaders,  // Evens out the totals of all spread groups, and leaves its own as even.
+  EvacuateLeader,        // From a slow node.
   Split,
 };
 
@@ -63,7 +64,7 @@ struct PlacementAction {
 
   bool is_leader_transfer() const {
     return kind == ActionKind::RestoreLeader || kind == ActionKind::BalanceLeader ||
-           kind == ActionKind::EvacuateLeader;
+           kind == ActionKind::BalanceSpreadLeaders || kind == ActionKind::EvacuateLeader;
   }
   bool operator==(const PlacementAction&) const = default;
 };

@@ -182,6 +182,23 @@ TEST_F(PolicyTest, MovesOneReplicaOfEachOfManyShortHubs) {
   EXPECT_THAT(node_counts, testing::Each(testing::Pair(testing::_, testing::Gt(3))));
 }
 
+TEST_F(PolicyTest, BalancesTheLeadersOfManyHubsWithOneSubPartitionEach) {
+  add_nodes({"a", "b", "c"});
+  for (int hub = 0; hub < 90; ++hub) add_shard({.group = fmt::format("hub {}", hub)});
+  EXPECT_THAT(run_round().actions, testing::SizeIs(1));
+  ASSERT_TRUE(run_until_converged());
+  for (const auto& [id, node] : nodes_) {
+    const auto get_leader = [](const PlacementShard& shard) { return shard.status.route.leader; };
+    EXPECT_NEAR(std::ranges::count(shards_, id, get_leader), 30, 2);
+  }
+  EXPECT_EQ(move_count_, 0);
+}
+
+TEST_F(PolicyTest, NodeWithoutLeadersNeedsNoLoads) {
+  PlacementInput input{.self = NodeId{1}};
+  EXPECT_THAT(plan_placement(input).actions, IsEmpty());
+}
+
 TEST_F(PolicyTest, LeaderOfAHotShardLeadsNoOther) {
   add_nodes({"a", "b", "c"});
   add_shard({.load_factor = 4});
