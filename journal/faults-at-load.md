@@ -95,13 +95,33 @@ A control directly after the load had 31 ms, with 0.53% steal time.
 | A domain is down from 5 to 23 s, and returns by snapshots | 19 11 12 12 12 inf inf inf inf 18 17 18 18 18 25 34 22 21 25 24 34 29 20 25 133 75 40 35 38 44 40 52 50 51 57 47 76 55 47 53 54 55 56 53 52 52 61 65 83 58 50 44 49 53 70 162 104 80 58 51 | 287,000 error replies in the 3 s after the kill. 573 of about 645 snapshots after 37 s, at 96 ms. |
 | Three nodes join at 5 s, and leave from 40 s on | 24 16 12 11 12 20 19 17 20 26 70 48 26 23 19 20 25 25 21 27 59 23 20 23 26 22 26 37 27 27 28 28 20 17 26 15 45 15 15 12 15 27 24 31 22 88 24 29 24 19 22 24 25 21 32 25 27 21 20 21 23 30 18 21 24 29 29 20 21 26 26 23 20 19 20 | 5.1 GB moved in 35 s, and back in 38 s, at 31 ms. No error. |
 
+## Three local runs
+
+`b3d240a3` on tmpfs, at 35,000 per core. No answer was wrong, and `verify` was clean after each round. Steal time was at most 0.73%.
+
+| Event | p99, ms | Other |
+|---|---|---|
+| None | 12.7; 10.6; 8.7 | |
+| A node is down for 15 s: from 3 s on | 9.7; 9.5; 8.6 | No error reply |
+| A domain is down for 25 s: from 15 s on | 15.4; 17.7; 13.2 | No error reply. The 3 s of catch-up had 31, 27 and 20 ms. |
+| A rebuild | 12.3; 10.9; 10.4 | 65, 65 and 57 MB/s, with replicas of 3 MB. 21 error replies in the first run. |
+| Cold start: from 15 s on | 8.4; 7.4; 9.5 | It served after 1.0, 0.6 and 0.4 s. |
+
+## Leaders that did not return
+
+Each hub was balanced by itself, so a node with one leader of each of many hubs kept them all, even beside a node with none. On 24 machines,
+the nodes led 39 to 125 shards for minutes after some had been slow. A plan now also transfers one leader to a node with 10% fewer in all hubs
+together, if that leaves its hub no less even. After a domain's return, the local nodes led 25 to 81 shards in the three runs above, and 56 to
+61 in one run with this change. It has not run on separate machines. Replicas are still not balanced across hubs in that way.
+
 ## What stands in the way
 
 1. **A kill delays every connection by 1.1 to 1.5 s.** The survivors notice it after 0.1 s, and elect at once. The time is then in `hop`: the new
-   leaders index their deltas, prefetch 140,000 pages or more and serve misses, on reactors that also have a backlog. That was not profiled.
+   leaders index their deltas, prefetch 140,000 pages or more and serve misses, on reactors that also have a backlog. A local profile of such a second
+   was flat: indexing deltas took about 7%, and most of the time went to the backlog, which drains only with the survivors' spare capacity.
 2. **Four caches barely hold what six did.** The pages that requests read take about 20 bytes per edge. The survivors of a domain are at the
-   latency target before any transfer begins. With a short `log-retention-ms`, the abandoned logs also fill the memory for Raft entries, which raised the loads by half.
+   latency target before any transfer begins. With a short `log-retention-ms`, the abandoned logs also fill the memory for Raft entries,
+   and the loads were up to twice as many.
 3. **Transfers delay log syncs on a shared disk.** `log` is 15 to 25 ms of the slowest writes while replicas move or are replaced, but 4 to 6 ms in a
    rebuild at a similar rate, which deletes no file. The file system has `discard`. A local test of writes against deletions was lost in the noise of other users.
    The scheduler does not stop this: a guarantee yields only to delays above those of the last 2 s, and a node without clients is not paced.
-4. **Returned nodes regain few leaders of hubs' sub-partitions,** 80 to 86 leaders in all against 120, because each hub is balanced by itself.
