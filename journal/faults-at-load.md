@@ -120,8 +120,8 @@ together, if that leaves its hub no less even. After a domain's return, the loca
    leaders index their deltas, prefetch 140,000 pages or more and serve misses, on reactors that also have a backlog. A local profile of such a second
    was flat: indexing deltas took about 7%, and most of the time went to the backlog, which drains only with the survivors' spare capacity.
 2. **Four caches barely hold what six did.** The pages that requests read take about 20 bytes per edge. The survivors of a domain are at the
-   latency target before any transfer begins. With a short `log-retention-ms`, the abandoned logs also fill the memory for Raft entries,
-   and the loads were up to twice as many.
+   latency target before any transfer begins. With a short `log-retention-ms`, the abandoned logs also filled the memory for Raft entries,
+   and the loads were up to twice as many. Those entries are now released, which only a unit test shows.
 3. **Transfers delay log syncs on a shared disk.** `log` is 15 to 25 ms of the slowest writes while replicas move or are replaced, but 4 to 6 ms in a
    rebuild at a similar rate, which deletes no file. The file system has `discard`. A local test of writes against deletions was lost in the noise of other users.
    The scheduler does not stop this: a guarantee yields only to delays above those of the last 2 s, and a node without clients is not paced.

@@ -137,7 +137,9 @@ Task<> LogRetainer::update_periodically() {
       const auto& log = replica->get_retained_log();
       is_update_due_ |= log != nullptr;
       // Otherwise only memory holds the entries that a member lacks.
-      if (log && !log->is_abandoned()) shards.push_back(replica->get_name().shard);
+      if (log && (!log->is_abandoned() || needs_snapshot_for_absent_member(*replica))) {
+        shards.push_back(replica->get_name().shard);
+      }
     }
     // The entries of the last interval stay in memory for the members that are current.
     size_t compacted_bytes = 0;
@@ -157,6 +159,24 @@ Task<> LogRetainer::update_periodically() {
     spool_.run_maintenance();
   }
   is_updating_ = false;
+}
+
+// The entries in memory then no longer reach back to that member, and would only displace the
+// cache. A leader keeps them while a running member lacks any, because the quorum needs that one.
+bool LogRetainer::needs_snapshot_for_absent_member(Replica& replica) const {
+  const raft::Raft& raft = replica.get_raft();
+  const RetainedLog& log = *replica.get_retained_log();
+  if (log.transfer_count > 0 || log.replicated_index >= raft.get_base_index()) return false;
+  bool has_absent_member = false;
+  for (const raft::Member& member : raft.get_configuration().members) {
+    if (context_.endpoint.is_peer_down(member.peer.node)) {
+      has_absent_member = true;
+    } else if (raft.is_leader() &&
+               raft.get_match_index(member.peer.replica) < replica.get_applied_index()) {
+      return false;
+    }
+  }
+  return has_absent_member;
 }
 
 // Between the two thresholds the node moves replicas away, and then refuses new data. A pinned log

@@ -33,6 +33,7 @@ class LogRetainer {
   void limit_raft_logs();
   void limit_retained_logs();
   Task<> update_periodically();
+  bool needs_snapshot_for_absent_member(Replica& replica) const;
   Task<DiskPressure> measure_disk_pressure();
   void update_retention(Replica& replica, DiskPressure disk_pressure);
   void announce_catch_up(Replica& replica);

@@ -56,6 +56,16 @@ TEST_F(AbsentReplicaTest, IdleReplicasReleaseDiskSpaceAfterCatchUp) {
   for (const size_t index : {0, 1, 2}) EXPECT_TRUE(list_spool_files(index).empty()) << index;
 }
 
+TEST_F(AbsentReplicaTest, ReleasesTheMemoryOfEntriesAfterLogRetention) {
+  simulation_.run_for(options_.log_retention);
+  put_rows(100);
+  simulation_.run_for(2s);
+  for (const size_t index : {0, 1}) {
+    EXPECT_LT(get_statistics(index).raft_log_size_bytes, kibibyte) << index;
+  }
+  expect_catch_up(/*expected_snapshot_count=*/2);
+}
+
 TEST_F(AbsentReplicaTest, ReceivesSnapshotsAfterLogRetention) {
   simulation_.run_for(options_.log_retention);
   EXPECT_TRUE(list_spool_files(0).empty());
