@@ -8,6 +8,8 @@ and no network between its nodes.
 1. `36f6e7a` failed 57% of 2.4M operations/s on 24 machines of 8 cores at 41 bytes of memory per edge, and 30% of 1M/s after the
    loss of a zone. With the slice store, link pacing and admission by destination, on the same 960M edges: does the peak
    complete, what saturates first, and what does the loss of a zone cost?
+2. With bulk import and later refusals: do 2B edges load in 5 minutes, do under 0.1% of the peak and the hot hub fail for 10 minutes
+   and after the loss of a zone, and is `verify` clean afterwards?
 
 ## Method
 
