@@ -2,7 +2,7 @@ cmake_minimum_required(VERSION 3.25)
 if(NOT DEFINED CMAKE_CXX_COMPILER)
   set(CMAKE_CXX_COMPILER clang++-19)
 endif()
-project(hivegraph VERSION 0.1.0 LANGUAGES CXX)
+project(hivegraph VERSION 0.2.0 LANGUAGES CXX)
 
 option(BUILD_TESTING "Build the tests and the simulator" ON)
 
