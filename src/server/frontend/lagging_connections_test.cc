@@ -88,6 +88,14 @@ TEST_F(LaggingConnectionsTest, ShedsASlightOverloadToo) {
   EXPECT_LT(run_until_shedding(send_steadily(21), 10s), 4s);
 }
 
+TEST_F(LaggingConnectionsTest, ShedsASlightOverloadSoonerWhereRequestsAreUsuallyFast) {
+  reactor_shedder_.set_usual_request_age(1ms);
+  open_connections(4);
+  // An excess of 5% delays the replies by 0.3 s after 6 s.
+  EXPECT_EQ(run_until_shedding(send_steadily(21), 6s), 6s);
+  EXPECT_LT(run_until_shedding(send_steadily(21), 10s), 1s);
+}
+
 TEST_F(LaggingConnectionsTest, ShedsWhileRefusalsContinueAndNoLonger) {
   open_connections(4);
   run_until_shedding(send_steadily(40), 10s);

@@ -1,5 +1,7 @@
 #include "simulation/workloads/bulk_workload.h"
 
+#include <absl/strings/match.h>
+
 #include <set>
 
 #include "graph/bulk/bulk_service.h"
@@ -134,12 +136,16 @@ class BulkLoad {
 
   // From Loading on, a read that succeeds must show the run's final result.
   Task<BulkRun> wait_for_state(RunState state) {
+    bool has_read_aborted_result = false;
     while (true) {
       const BulkRun run = co_await call_service<BulkRun>([](auto& service, MonotonicTime deadline) {
         return service.fetch_run(bulk_type, deadline);
       });
+      HIVEGRAPH_CHECK(run.state != RunState::Complete || !has_read_aborted_result,
+                      "a read has returned an empty list of a bulk load that then completed");
       if (run.state == state) co_return run;
-      if (run.state == RunState::Aborted && can_abort_for_loss()) {
+      if (run.state == RunState::Aborted && can_abort_for_loss() &&
+          absl::StrContains(run.abort_reason, "recover")) {
         times_ms_.clear();
         co_return run;
       }
@@ -151,8 +157,11 @@ class BulkLoad {
         const graph::ListId list = draw_list();
         const auto outcome = co_await cluster_.send_request(make_page_request(list));
         if (outcome.result.ok()) {
-          if (!outcome.result->empty() || !can_abort_for_loss())
+          if (outcome.result->empty() && can_abort_for_loss()) {
+            has_read_aborted_result = true;
+          } else {
             check_content(list, *outcome.result);
+          }
         } else {
           count_event<"reads refused by a bulk load">();
         }
