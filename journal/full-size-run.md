@@ -78,3 +78,54 @@ These ran for 10 to 12 s each at 2.4M/s, with 3,258 MiB per node and no hot hub.
 | A zone down, no admission by destination: default windows; twice those | 250; 178 | **0; 0** |
 
 Shorter intervals raised R from 5 to 8 ms, by half as many batches again, and gained nothing. The pacing and pinning stayed as they were.
+
+## Second run: `8dbe40d2`
+
+The graph was `--deployment --scale 12.5 --seed 7719 --hub-followers 60000000`: 2.06B edges in about 1,760 shards. The nodes had 3,356 MiB, which is 41 bytes
+per edge, also during the load. The hot hub received 100,000 pages and 833 adds a second beside each run; the table is of the standard workload. **The load and `verify` met
+their targets. The failure rate and the median did not.** None of over 450M checked answers was wrong.
+
+| Phase | Result | Target | Limit | R, ms | Median server's cores: server; others; stolen; idle |
+|---|---|---|---|--:|---|
+| Bulk load | Half of the clients finished at 138 s, 90% at 139 s, and the types opened at 150 s | 300 s | 81 s: 108 B per edge at 115 MB/s per machine | | 2.8; 1.0; 0.3; 3.9, while rows were sent |
+| 2.4M/s, 30 s, right after it; four machines lost 3 to 5 cores | 9.6% failed; add p50 246 ms | | | 8.6 | 2.9; 1.6; 0.4; 2.6 |
+| 2.4M/s, 40 s | 0.73% failed; 158 ms | | | 8.7 | |
+| **2.4M/s, 10 minutes**, a minute after a restart | **1.6% failed**; 126 ms, or **15.7 R** | 0.1%; 6 R | 4.5 R: 36 ms | 8.0 | 3.1; 1.6; 0.3; 2.6 |
+| **A zone killed for 75 s** | 27% failed for 10 s; **2.8% from 15 s on**; 15% for 15 s after its return; 690 ms over the whole run | 0.1% | None | 6.5 | 4.1; 2.1; 0.1; 1.6, while it was down |
+| `verify` afterwards | No inconsistency, in 125 s | Clean | | | |
+
+The load's clients generated and sorted for 35 s, waited 14 s for the splits, and sent for 85 to 90 s. The servers then wrote 486 MB/s each and
+sent 83 MB/s, with reactors that were idle for two thirds of the time. It installed 6 snapshots; the ordinary load had needed 1,327. The types opened 11 s after the last row.
+Per core of all 42 machines, that is 56,000 edges/s.
+
+| Mean ms over the 10 minutes | Typical read | Slowest 1% | Typical write | Slowest 1% |
+|---|--:|--:|--:|--:|
+| `socket`, `ordering`, `queue`, `send` and others | 4.0 | 108 | 3.7 | 44 |
+| `hop`, `second_hop` | 20.4 | 40 | 29.2 | 37 |
+| `confirmation`, `replication` | 3.3 | 6 | 30.0 | 29 |
+| `log` | | | 2.6 | 3 |
+| `stall` | 0.8 | 20 | 3.6 | 23 |
+| `earlier_replies` | 82.2 | 880 | 44.0 | 880 |
+| Sum | 111 | 1,054 | 113 | 1,015 |
+| At the driver | 124 | 1,082 | 125 | 1,055 |
+
+The reactors computed for 34 to 56% of the time, sent for 3%, and were idle for 38 to 61%. The slowest 1% of the median node's
+clients took 0.8 s, and those of the last two nodes 1.6 and 1.7 s. Those two machines had lost the most CPU time.
+
+### What stands in the way
+
+1. **Starved machines keep their clients.** Seven machines lost over 2.3 cores for 30 s or more, and one lost 4 to 5 for over three minutes.
+   A node needs 4.7 with its tunnel. The detector took their leaders away, 12 times, but the worst one still refused 15,000 operations/s
+   of its own clients, against about 1,100 on the others. Fifteen of the sixty 10 s intervals stayed under 0.1%.
+   Such a node should send its clients elsewhere, or serve them before its followers.
+2. **Without a zone the working set exceeds the caches.** The survivors did 10,600 loads a second each, where they had done 39, and their reactors
+   waited for a core for 22 to 43% of the time. In the first run, with twice the memory per edge, no hot hub and no admission by destination, the same rate had completed.
+   **The hot hub fared worse:** 25% of its pages failed, at a median of 4.7 s, against 0.85% and 69 ms without the fault. The slowest requests waited in
+   `ordering`, so its pages and adds probably take turns again once a write is slower than the interval between a connection's adds.
+3. **The zone's return moved replicas.** It had been absent for longer than `--dead-node-timeout-ms`. 281 repairs and 290 balancing moves followed.
+   Probably the first nodes to return received the replicas of those that were seconds behind; that was not confirmed.
+4. **The median** is that of the first run, for its third reason. A page on a connection of its own took 4.1 R.
+5. **A bulk load makes healthy nodes slow.** Their log syncs took 100 to 280 ms behind the writes of bases. After 17 verdicts the nodes led 0 to 130 shards each.
+
+Refusing only on connections whose last reply was over 1 s late, with three times the windows, made no clear difference: 0.08 and 0.12% failed in 20 s,
+against 0.22 and 0% without it. It was not kept.
