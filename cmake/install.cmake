@@ -3,7 +3,8 @@ include(CMakePackageConfigHelpers)
 
 install(TARGETS hivegraph hivegraph_client RUNTIME DESTINATION bin ARCHIVE DESTINATION lib)
 install(DIRECTORY src/client/include/ DESTINATION include)
-write_basic_package_version_file(hivegraph-config-version.cmake COMPATIBILITY SameMinorVersion)
+# A program that asks for 0.1 also builds with this release.
+write_basic_package_version_file(hivegraph-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(FILES cmake/hivegraph-config.cmake ${CMAKE_BINARY_DIR}/hivegraph-config-version.cmake
   DESTINATION lib/cmake/hivegraph)
 install(FILES LICENSE DESTINATION share/doc/hivegraph RENAME copyright)
