@@ -42,8 +42,8 @@ def test_loads_checks_and_reuses_data_directory(tmp_path):
     assert first.stdout.splitlines()[-1].startswith("worst_p99_ms: ")
     assert second.stdout.splitlines()[-1].startswith("saturation_per_core: ")
     assert "Explained, %" in first.stdout
-    assert "Imported" in first.stdout
-    assert "Imported" not in second.stdout
+    assert "Generated" in first.stdout
+    assert "Generated" not in second.stdout
     assert "--seed=1" in refusal.stderr
     for result in (loaded, reused):
         assert result["report"]["runs"][-1]["checked_page_count"] > 0
