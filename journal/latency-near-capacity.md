@@ -72,6 +72,43 @@ were suspected. With a p50 of 10 ms, both reached 85,000 to 87,000 per core.
   needs its long iterations to keep up. A quota would move that wait to its sockets.
 - **A link for each pair of reactors.** It would save about a quarter of the waits, and add about as much to each iteration.
 
+## Ten minutes at full size
+
+One run of `88d83f42`, without the compiler profile, on an idle 32-vCPU AMD EPYC virtual machine without AVX-512. Steal
+time was 0.03%. The store was loaded in bulk, served 85 s of load, and was restarted.
+
+```sh
+benchmarks/run_deployment.py --data-dir data --mode rate --rate-per-core 70000 --warmup 30 --duration 600
+```
+
+**It missed the target in its first minute.** No request failed, and none of 93M checked answers was wrong.
+
+| Minute | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Worst p99, ms | 24.1 | 18.9 | 14.5 | 16.9 | 18.9 | 18.4 | 17.2 | 16.4 | 16.6 | 17.9 |
+
+The first 75 s had a p99 of 21 to 28 ms. They followed the saturated warm-up, so rewrites were probably catching up; that
+was not measured. One interval of 5 s in minute 6 had a p99 of 110 ms, of unknown cause. The saturated warm-ups reached
+129,000 per core right after the load and 99,000 after the restart. The run rewrote the data 3.1 times.
+
+Cells are mean ms of the typical request and of the slowest 1%. The limits are those of the [engine gate](engine-gate.md).
+
+| Stage | Reads | Writes |
+|---|---|---|
+| `socket` | 0.71 / 1.55 | 0.73 / 1.53 |
+| `hop` and `second_hop` | 1.02 / 2.73 | 1.76 / 5.09 |
+| `ordering`, `queue` and `confirmation` | 0.30 / 0.69 | 0.54 / 1.71 |
+| `log` | | 2.40 / 4.38 |
+| `replication` | | 0.99 / 2.37 |
+| `stall` | 0 / 0.38 | 0 / 0.77 |
+| `earlier_replies` | 4.46 / 17.57 | 0.65 / 7.62 |
+| `send` | 0.09 / 0.27 | 0.09 / 0.27 |
+| At the driver | 6.90 / 23.62 | 7.51 / 24.22 |
+| Limit | 0.03 to 0.16 | 0.45 to 0.75 |
+
+Reactors computed for 70% of the time, sent for 24%, did background work for 5% and were idle for 2%. Other threads
+preempted them for 10%. The four nodes' slowest 1% differed by 0.3 ms.
+
 ## What stands in the way
 
 The CPU time of an operation and of rewrites. In a profile of 15 s at 85,000 per core, no callback or other thread held
