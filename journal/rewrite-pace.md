@@ -85,3 +85,9 @@ Three nodes and the driver shared one busy core, so these are single runs whose 
 | A page right after the newest, the oldest or a random 90% of a hub of 500,000 are removed | 1.15, 1.06 and 1.04 times the server time before. The ratios of the p50 varied from 0.5 to 4 between runs. |
 | The oldest page of a hub of 94 sub-partitions, after its oldest 90% are removed | 20 peer messages, against 2 before |
 | One cursor scans the largest hub at size 0.05, beside 6,000 operations/s | 7.4M links/s, but the scan lasted only 0.04 s |
+
+## Open: a write still times out in longer runs
+
+The runs above lasted 90 s. With all 4,000 writes, one timed out in each of three runs, after 3 to 16 minutes. Two of six runs of 8 minutes
+with other starting points failed too, one of them within two minutes. The cause was not traced. A rewrite grants credit in proportion to the deltas' share of its input,
+so one of a large base with few deltas may take over 5 s to earn a write of 256 KiB. `test_overwrites_succeed_during_rewrites[2]` is the expected failure.
