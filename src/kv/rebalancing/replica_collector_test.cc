@@ -54,6 +54,34 @@ TEST_F(RemovedWhileDownTest, ReplicaIsSavedIfTheLeaderReportsNoHistory) {
   EXPECT_GT(superseded_payloads_.size(), 0U);
 }
 
+// The last of three shards has inherited as many merged histories as a shard keeps.
+TEST_F(NodeStoreTest, ReplicaIsNotSavedAfterTwoMissedMerges) {
+  start_cluster();
+  put_rows(30);
+  for (int round = 0; round < 8; ++round) {
+    expect_admin_success({.operation = AdminOperation::Split, .split_key = "km"});
+    simulation_.run_for(1s);
+    expect_admin_success({.operation = AdminOperation::Merge});
+  }
+  expect_admin_success({.operation = AdminOperation::Split, .split_key = "kt"});
+  expect_admin_success({.operation = AdminOperation::Split, .split_key = "km"});
+  simulation_.run_for(2s);
+  nodes_[2].reset();
+  for (const std::string key : {"k", "km", "kt"}) {
+    expect_admin_success(
+        {.operation = AdminOperation::ChangeReplicas, .nodes = {get_node_id(0), get_node_id(1)}},
+        key);
+  }
+  for (int round = 0; round < 2; ++round) {
+    simulation_.run_for(1s);
+    expect_admin_success({.operation = AdminOperation::Merge});
+  }
+  start_node(2);
+  simulation_.run_for(30s);
+  EXPECT_EQ(get_statistics(2).replica_count, 0U);
+  EXPECT_EQ(superseded_payloads_.size(), 0U);
+}
+
 // The parameter is the end of the partition, relative to the periodic checks.
 class MissedSplitTest : public NodeStoreTest, public testing::WithParamInterface<int> {
  protected:

@@ -42,6 +42,8 @@ struct ShardState {
   std::vector<std::pair<ShardId, raft::TermHistory>> merged_histories;
   ShardId source_shard{};          // The shard of `source_position`. Zero if unknown.
   bool has_presumed_loss = false;  // See Shard. It can differ between the replicas.
+  // The `shard_time` of the merge of each of `merged_histories`. Empty before store version 7.
+  std::vector<ClusterTime> merge_times;
 };
 
 struct ReplicaName {

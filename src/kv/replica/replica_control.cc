@@ -1,4 +1,9 @@
 // The part of Replica that applies configurations, splits, merges and other control entries.
+#include <map>
+#include <ranges>
+#include <set>
+#include <utility>
+
 #include "base/codec.h"
 #include "base/logging.h"
 #include "kv/replica/forced_recovery.h"
@@ -15,6 +20,29 @@ constexpr size_t max_merged_history_count = 8;
 constexpr Duration merge_poll_interval = 1ms;
 // No replica has this ID. The rows of a removed right half have it until the split returns.
 constexpr ShardId discarded_shard{UINT64_MAX};
+
+// Keeps the latest merges of both shards. Those of `right` can be far older than those of `left`,
+// because a split gives them to both halves.
+void record_merge(ShardState& left, const ShardState& right, raft::TermHistory right_history) {
+  std::multimap<ClusterTime, std::pair<ShardId, raft::TermHistory>> merges;
+  for (const ShardState* state : {&std::as_const(left), &right}) {
+    for (size_t index = 0; index < state->merged_histories.size(); ++index) {
+      merges.emplace(index < state->merge_times.size() ? state->merge_times[index] : ClusterTime{},
+                     state->merged_histories[index]);
+    }
+  }
+  merges.emplace(left.shard_time, std::pair(right.descriptor.id, std::move(right_history)));
+
+  left.merged_histories.clear();
+  left.merge_times.clear();
+  std::set<ShardId> kept_shards;
+  for (auto& [time, merge] : std::views::reverse(merges)) {
+    if (kept_shards.size() == max_merged_history_count) break;
+    if (!kept_shards.insert(merge.first).second) continue;
+    left.merged_histories.insert(left.merged_histories.begin(), std::move(merge));
+    left.merge_times.insert(left.merge_times.begin(), time);
+  }
+}
 
 }  // namespace
 
@@ -159,15 +187,7 @@ Progress Replica::apply_merge(const ControlCommand& command) {
   state.descriptor.range.end = right->get_state().descriptor.range.end;
   state.descriptor.epoch =
       std::max(state.descriptor.epoch, right->get_state().descriptor.epoch) + 1;
-  auto& histories = state.merged_histories;
-  const auto add_history = [&](ShardId shard, const raft::TermHistory& history) {
-    std::erase_if(histories, [&](const auto& entry) { return entry.first == shard; });
-    if (histories.size() == max_merged_history_count) histories.erase(histories.begin());
-    histories.emplace_back(shard, history);
-  };
-  for (const auto& [shard, history] : right->get_state().merged_histories)
-    add_history(shard, history);
-  add_history(command.right_shard, right->raft_.get_committed_history());
+  record_merge(state, right->get_state(), right->raft_.get_committed_history());
   state.merge_phase = MergePhase::None;
   on_descriptor_changed();
   right->suspend();
