@@ -3,6 +3,7 @@
 #include <absl/status/status.h>
 
 #include <memory>
+#include <optional>
 
 #include "runtime/runtime.h"
 #include "runtime/task.h"
@@ -16,33 +17,35 @@ class OverlappedJob {
 
   // The previous job must have been awaited. `job` can outlive this object.
   void start_job(absl::AnyInvocable<absl::Status()> job) {
-    state_ = std::make_shared<State>();
-    executor_.submit(std::move(job), reactor_, [state = state_](absl::Status status) {
-      state->status = std::move(status);
-      if (state->on_done) std::exchange(state->on_done, nullptr)();
+    result_ = std::make_shared<std::optional<absl::Status>>();
+    const auto waiter = std::make_shared<Callback<>>();
+    waiter_ = waiter;
+    executor_.submit(std::move(job), reactor_, [result = result_, waiter](absl::Status status) {
+      *result = std::move(status);
+      if (*waiter) std::exchange(*waiter, nullptr)();
     });
   }
 
-  bool is_started() const { return state_ != nullptr; }
+  bool is_started() const { return result_ != nullptr; }
 
   // Returns OK if no job has been started since the last call.
   Task<absl::Status> wait_for_job() {
-    if (state_ && !state_->status) {
-      co_await await_callback([&](auto on_done) { state_->on_done = std::move(on_done); });
+    if (result_ && !*result_) {
+      co_await await_callback([&](auto on_done) {
+        if (const auto waiter = waiter_.lock()) *waiter = std::move(on_done);
+      });
     }
-    co_return state_ ? std::exchange(state_, nullptr)->status.value_or(absl::OkStatus())
-                     : absl::OkStatus();
+    co_return result_ ? std::exchange(result_, nullptr)->value_or(absl::OkStatus())
+                      : absl::OkStatus();
   }
 
  private:
-  struct State {
-    std::optional<absl::Status> status;
-    Callback<> on_done;
-  };
-
   Executor& executor_;
   Reactor& reactor_;
-  std::shared_ptr<State> state_;
+  std::shared_ptr<std::optional<absl::Status>> result_;
+  // Only the job's completion owns it. It owns the waiting coroutine, which can own this object, so
+  // a stopping runtime could not destroy that coroutine otherwise.
+  std::weak_ptr<Callback<>> waiter_;
 };
 
 }  // namespace hivegraph::slices
