@@ -88,6 +88,6 @@ Three nodes and the driver shared one busy core, so these are single runs whose 
 
 ## Open: a write still times out in longer runs
 
-The runs above lasted 90 s. With all 4,000 writes, one timed out in each of three runs, after 3 to 16 minutes. Two of six runs of 8 minutes
+The runs above lasted 90 s. With all 4,000 writes, one timed out in each of three runs, after 2.5 to 16 minutes. Two of six runs of 8 minutes
 with other starting points failed too, one of them within two minutes. The cause was not traced. A rewrite grants credit in proportion to the deltas' share of its input,
 so one of a large base with few deltas may take over 5 s to earn a write of 256 KiB. `test_overwrites_succeed_during_rewrites[2]` is the expected failure.
