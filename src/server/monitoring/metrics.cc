@@ -59,7 +59,7 @@ std::vector<Metric> list_engine_metrics(const kv::StoreStatistics& store) {
        "Bytes of manifests written."},
       {"engine_compacted_bytes_total", counters.written_base_bytes, "Bytes written by rewrites."},
       {"rewrite_backlog_percent", static_cast<uint64_t>(std::lround(100 * store.backlog)),
-       "How far the most delayed reactor's rewrites lag. At 100, its writes wait.", maximum},
+       "How far the most delayed reactor's rewrites lag. At 100, writes slow down.", maximum},
       {"engine_overloaded", store.is_overloaded,
        "1 while the writes of a reactor wait for a checkpoint or for rewrites.", maximum},
       {"engine_waiting_for_space", store.is_waiting_for_space,
