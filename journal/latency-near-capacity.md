@@ -33,7 +33,7 @@ at a time, and was 82% busy, about 70% of that with the logs.
 |---|---|
 | A rewrite's step lasts twice its share of an iteration, and copies at least 16 KiB. Steps had 128 KiB and took 430 µs. Its reads and writes have 256 KiB instead of 1 MiB. Both grow with the backlog. | At 90,000 per core the old sizes had a 14 ± 1% higher p50 and a 17 ± 3% higher p99, in 38 rounds. Either half alone was within the noise of an earlier run. |
 | The sync pacer assumes a sequential writer after eight batches of one record, instead of one. A busy reactor appends one record in each long iteration, so the bucket was refilled all the time, and syncs took 7.7% of the CPU instead of 5%. | Not measured on a real disk. A fixed pause of 1 ms, which halved the syncs, gave 16.7 / 27 against 18.1 / 29 ms on the idle machine, in 12 rounds, which is near the noise. |
-| When releases of the allocator's pages repeat within a second, the stores leave it half of the reserve. On 24 machines near their limit, the releases took 29% of a core, because each freed just enough to avoid a cut. | Neither reproduced nor measured on one machine. |
+| When releases of the allocator's pages repeat within a second, the stores leave it half of the reserve. On 24 machines near their limit, the releases took 29% of a core, because each freed just enough to avoid a cut. | Neither reproduced nor measured on one machine. **Reverted:** it had no test, and of 24 caches that one pass of reads filled, the smallest took 44% of the memory with it and 56% without. |
 
 Six alternating pairs against `8b0d120` on a busy machine with a real disk showed no change at light load. Cells are ms.
 

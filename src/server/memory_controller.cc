@@ -13,9 +13,6 @@ constexpr int64_t max_growth_bytes_per_ms = 2 * mebibyte;
 constexpr int64_t min_growth_bytes = 64 * kibibyte;
 constexpr Duration min_measurement_interval = 4ms;
 constexpr Duration max_measurement_interval = 250ms;
-// More frequent releases return pages that are needed again at once, and each release interrupts
-// every reactor. The stores then leave the allocator half of the reserve for its free pages.
-constexpr Duration min_release_interval = 1s;
 constexpr Duration reserve_regrowth_duration = 30s;
 
 int64_t compute_reserve_bytes(size_t limit_bytes, size_t reactor_count) {
@@ -46,7 +43,6 @@ int64_t MemoryController::measure_free_bytes() const {
 // of others, and evicting large values would cause further cuts.
 Task<> MemoryController::control_store(Reactor& reactor, slices::SliceStore& store) {
   bool is_releasing = false;
-  MonotonicTime last_release_time = MonotonicTime::min();
   while (true) {
     const int64_t free_bytes = measure_free_bytes();
     if (free_bytes < -reserve_bytes_ / 2 &&
@@ -60,11 +56,7 @@ Task<> MemoryController::control_store(Reactor& reactor, slices::SliceStore& sto
       release_executor_.submit([&] {
         release_free_pages();
         reactor.post([&] {
-          const MonotonicTime now = reactor.get_time();
-          const bool is_repeated =
-              now < std::exchange(last_release_time, now) + min_release_interval;
-          resize_store(reactor, store,
-                       measure_free_bytes() - (is_repeated ? reserve_bytes_ / 2 : 0));
+          resize_store(reactor, store, measure_free_bytes());
           is_releasing = false;
         });
       });
