@@ -59,15 +59,20 @@ def test_cache_takes_unused_memory_and_returns_it_to_clients(start_cluster):
             keys = range(first_key, first_key + 500)
             execute_pipeline(node.connect(), [(name, key, *arguments) for key in keys])
 
-    # All keys are on one reactor. One pass of reads fills its empty cache, which writes do not.
+    # All keys are on one reactor. Reads fill its empty cache, which writes do not.
     send_for_each_key("KV.PUT", bytes(3000))
     node.stop()
     node.start()
     node.cluster.wait_until_healthy()
-    send_for_each_key("KV.GET")
     client = node.connect()
+
+    def fill_cache() -> bool:
+        send_for_each_key("KV.GET")
+        return bool(client.info()["cache_bytes"] > 0.6 * memory_mib * 2**20)
+
+    # Memory that the start has used returns to a full cache only at about 0.5 MiB a second.
+    wait_until(fill_cache, "the cache has taken the unused memory", timeout_seconds=150)
     initial_bytes = client.info()["cache_bytes"]
-    assert initial_bytes > 0.55 * memory_mib * 2**20
 
     # Incomplete requests hold input buffers, and unread replies hold output buffers.
     incomplete_request = b"*3\r\n$6\r\nKV.PUT\r\n$1\r\nk\r\n$100000\r\n" + bytes(60_000)
