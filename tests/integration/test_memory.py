@@ -66,10 +66,11 @@ def test_cache_takes_unused_memory_and_returns_it_to_clients(start_cluster):
     node.cluster.wait_until_healthy()
     client = node.connect()
 
-    def fill_cache() -> bool:
+    def fill_cache(min_share: float = 0.6) -> bool:
         send_for_each_key("KV.GET")
-        return bool(client.info()["cache_bytes"] > 0.6 * memory_mib * 2**20)
+        return bool(client.info()["cache_bytes"] > min_share * memory_mib * 2**20)
 
+    assert fill_cache(min_share=0.45), "an empty cache must grow within one pass"
     # Memory that the start has used returns to a full cache only at about 0.5 MiB a second.
     wait_until(fill_cache, "the cache has taken the unused memory", timeout_seconds=150)
     initial_bytes = client.info()["cache_bytes"]
