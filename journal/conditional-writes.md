@@ -61,6 +61,8 @@ broke a promise. A third of the guarded rounds, and one limited round of each ba
 | Nine adds and three free links | 100,002 | 300,006 | 600,012 |
 
 Two seeds of `test_conditional_races_under_faults` added 4,454 rounds of each under 21 faults, on the earlier engine.
+On the slice store, 100,202 rounds of each ran under faults without a wrong result: seeds 2 to 5 on `516f9a2d`, and seed 1 on `e673415f`.
+On the former commit, seed 1 had not become healthy again, because a node that missed two merges saved a needless superseded history.
 
 One run of 1,500 alternating adds of each kind, from Python to three local nodes on two shared CPUs with data in memory, had these medians in ms:
 0.48 without a condition and with `NX`, 0.53 with a guard or a limit, 0.60 with four guards, and 0.52 for a rejection. That is loopback, so it shows the work and not the round trip.
